@@ -50,8 +50,8 @@ impl Coordinator {
         }
     }
 
-    /// Judges every member anew, and returns those that should lose their work now. Slowness counts only if
-    /// `heeds_slowness`, and for one at a time, since the room that the others had for its work is then gone.
+    /// Judges every member anew, and returns those that should lose their work now. Slowness counts for one at a time,
+    /// since the room that the others had for its work is then gone. Any but a lag counts only if `heeds_slowness`.
     /// The `announced` have lost theirs, although the roster does not show it yet.
     pub fn find_failed(
         &mut self,
@@ -72,19 +72,26 @@ impl Coordinator {
             let stays_out = |peer: &Watch| !peer.has_been_well_for(Duration::ZERO);
             let is_relieved = self.mover.has_been_empty_for(site_of(member), Duration::ZERO);
             let lags = *health == Health::Lagging && !is_relieved && !are_inheriting;
-            (matches!(health, Health::Late | Health::Slow) || lags)
+            // Owners time their own slots, so a stall of this node does not bear on a lag.
+            // guard slow-members: `heeds_slowness` -> `$ && false`
+            // guard busy-coordinators-relieve: `|| lags` -> `|| heeds_slowness && lags`
+            (heeds_slowness && matches!(health, Health::Late | Health::Slow) || lags)
                 && !has_twin(member)
                 && self.can_spare(roster, member, stays_out)
         });
         let slow =
             slow.min_by_key(|watch| (Reverse(watch.health), !self.mover.is_resting(site_of(&watch.member))));
-        // guard slow-members: `heeds_slowness` -> `$ && false`
-        let slow = slow.filter(|_| heeds_slowness);
         // guard late-owners-release: `watch.health <= Health::Late` -> `$ && false`
         let late = slow.filter(|watch| watch.health <= Health::Late && watch.member.role == Role::Ingest);
-        let late = late.map(|watch| site_of(&watch.member));
+        if let Some(Watch { member, health, .. }) =
+            late.filter(|it| !self.mover.is_resting(site_of(&it.member)))
+        {
+            tracing::warn!(url = member.url, ?health, "an owner is slow, so its partitions move");
+        }
+        let late = late.map(|watch| (site_of(&watch.member), watch.health == Health::Lagging));
         // It is suspended only if it is still late with no work, by which time it has released all that it will.
-        let slow = slow.filter(|_| late.is_none_or(|site| self.mover.has_been_empty_for(site, SLOW_WINDOW)));
+        let slow =
+            slow.filter(|_| late.is_none_or(|(site, _)| self.mover.has_been_empty_for(site, SLOW_WINDOW)));
         let mut failed = serving.filter(|watch| watch.health > Health::Slow).collect_vec();
         failed.sort_by_key(|watch| Reverse(watch.pulse.silence()));
         failed.retain(|watch| {
@@ -180,7 +187,12 @@ impl Coordinator {
             busy: watch.report.as_ref().map_or(0.0, |report| report.busy),
         }));
         let reports = || self.detector.all().filter(|watch| watch.answers()).flat_map(|watch| &watch.report);
-        let may_move = self.mover.step(roster, &owners, Pace::is_prompt(reports().map(|it| it.pace)));
+        // Commits pass one slow store by, but a takeover waits for the one that has its manifest.
+        let failing = watches.iter().filter(|watch| watch.fails_probes()).count();
+        // guard moves-wait-for-the-store: `failing >` -> `0 * failing >`
+        let is_store_slow = failing > 1 && 3 * failing >= watches.len();
+        let is_prompt = !is_store_slow && Pace::is_prompt(reports().map(|it| it.pace));
+        let may_move = self.mover.step(roster, &owners, is_prompt);
         // The others lose their pins.
         let takers = self.mover.takers(&owners);
         watches.retain(|watch| takers.is_empty() || takers.contains(&site_of(&watch.member)));

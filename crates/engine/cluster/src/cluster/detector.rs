@@ -191,6 +191,10 @@ impl Watch {
         self.report.as_ref().map(|report| report.load.partitions).or(self.is_new().then_some(0))
     }
 
+    pub fn fails_probes(&self) -> bool {
+        self.progress().is_some_and(|progress| progress.wait > PROBE_TIME)
+    }
+
     fn progress(&self) -> Option<Progress> {
         self.report.as_ref()?.progress
     }
@@ -295,7 +299,7 @@ impl Watch {
             Health::WithoutStore
         } else if most(peers, does_better) {
             Health::Slow
-        } else if most(serving, |peer| peer.progress().is_some_and(|theirs| theirs.wait > PROBE_TIME)) {
+        } else if most(serving, Watch::fails_probes) {
             Health::Well
         } else {
             Health::Doubtful

@@ -7,7 +7,7 @@
 //! | from an owner that is leaving | a sixth of its shares, or the budget if that is more | at once, since it will not wait |
 //! | from one owner that answers or commits late, to all that keep up | the budget | while it is late |
 //! | to an owner that is back, or new | three quarters of the budget | while appends are prompt |
-//! | to an owner that has been relieved | a sixth of its shares, within that | while it also keeps up |
+//! | to an owner that has been relieved | a sixth of its shares, or twice what it has, within that | while it also keeps up |
 //! | the balancer's pins | the budget | while appends are prompt |
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,16 +19,19 @@ use tokio::time::Instant;
 
 use super::detector::FULL;
 use super::placement::{hand_on, shares_of, site_of, spread};
-use super::timing::{FORGIVEN_AFTER, STEADY_AFTER};
+use super::timing::{FORGIVEN_AFTER, SLOW_WINDOW, STEADY_AFTER};
 use crate::format::placement::{BUCKETS, Placement, Share, Site};
 use crate::format::roster::StoredRoster;
 
 /// About so many partitions that are in use move in one step.
 pub const BUDGET: usize = 32;
 const LEAVING_STEPS: usize = 6;
-/// An owner that has been relieved gets so many shares back in a step, so that it can show its limit before it lags again.
+/// An owner that has been relieved gets so many shares back at first, so that it can show its limit before it lags again.
 const TRIAL_SHARES: usize = (BUCKETS as usize).div_ceil(6);
-/// Appends that are still late so long after the last step are not late for its sake. One more is made, or a slow
+/// If it had lagged, it must keep up for so long before each further step. The takeovers, and then its slots, take that
+/// to show the difference.
+const TRIAL: Duration = SLOW_WINDOW.saturating_mul(2);
+/// Appends that stay late for so long are not late for the sake of the last step. One more is made, or a slow
 /// store would keep a node from its work for good.
 const LONGEST_PAUSE: Duration = STEADY_AFTER;
 /// An owner that is late again when its work comes back rests twice as long, up to this.
@@ -46,13 +49,24 @@ pub struct Owner {
     pub busy: f64,
 }
 
+/// Of an owner that has been relieved.
+struct Rest {
+    was_late: Instant,
+    /// For how long it then gets no work.
+    length: Duration,
+    has_lagged: bool,
+    /// When it last got some of its shares back, or was behind with those.
+    tried: Option<Instant>,
+}
+
 pub struct Mover {
     /// The owner that is being relieved now.
     late: Option<Site>,
-    /// When each was last that one, and for how long it then gets no work. That is remembered until it is forgiven.
-    rests: BTreeMap<Site, (Instant, Duration)>,
+    /// Each is remembered until it is forgiven.
+    rests: BTreeMap<Site, Rest>,
     /// Since when each owner that is on its way out has had no share.
     emptied: BTreeMap<Site, Instant>,
+    /// When a step was last made, or could have been.
     stepped: Instant,
     /// The most partitions that were lately in use, and when. Writers that wait for a stalled store seem idle.
     most_in_use: (usize, Instant),
@@ -73,22 +87,24 @@ impl Mover {
         }
     }
 
-    /// Names the owner to relieve, after each judgement.
-    pub fn relieve(&mut self, late: Option<Site>) {
-        self.rests.retain(|_, (was_late, _)| was_late.elapsed() < FORGIVEN_AFTER);
-        if let Some(site) = late {
-            let rest = match self.rests.get(&site) {
-                Some(&(_, rest)) if self.is_resting(site) => rest,
-                Some(&(at, rest)) if at.elapsed() < rest + LONGEST_REST => LONGEST_REST.min(2 * rest),
+    /// Names the owner to relieve after each judgement, and says whether it lags.
+    pub fn relieve(&mut self, late: Option<(Site, bool)>) {
+        self.rests.retain(|_, rest| rest.was_late.elapsed() < FORGIVEN_AFTER);
+        if let Some((site, has_lagged)) = late {
+            let length = match self.rests.get(&site) {
+                Some(rest) if self.is_resting(site) => rest.length,
+                Some(rest) if rest.was_late.elapsed() < rest.length + LONGEST_REST => {
+                    LONGEST_REST.min(2 * rest.length)
+                }
                 _ => STEADY_AFTER,
             };
-            self.rests.insert(site, (Instant::now(), rest));
+            self.rests.insert(site, Rest { was_late: Instant::now(), length, has_lagged, tried: None });
         }
-        self.late = late;
+        self.late = late.map(|(site, _)| site);
     }
 
     pub fn is_resting(&self, site: Site) -> bool {
-        self.rests.get(&site).is_some_and(|(was_late, rest)| was_late.elapsed() < *rest)
+        self.rests.get(&site).is_some_and(|rest| rest.was_late.elapsed() < rest.length)
     }
 
     /// For an owner that has been suspended, and has its probation instead.
@@ -136,6 +152,9 @@ impl Mover {
         let late = self.late.filter(|late| left.is_empty() && !takers.contains(late));
         let shed = late.into_iter().flat_map(|late| held_by(late, budget)).collect_vec();
         let prompt = &takers - &owners.iter().filter(|it| it.is_behind).map(|it| it.site).collect();
+        for (_, rest) in self.rests.iter_mut().filter(|(site, _)| !prompt.contains(site)) {
+            rest.tried = rest.tried.map(|_| Instant::now());
+        }
         if !left.is_empty() || !shed.is_empty() {
             // What went to an owner that is behind would have to move again.
             let heirs = if prompt.is_empty() { &takers } else { &prompt };
@@ -149,14 +168,22 @@ impl Mover {
             && owners.iter().any(|owner| owner.busy < FULL / 2.0 && takers.contains(&owner.site));
         // guard moves-wait-for-prompt-appends: `are_appends_prompt` -> `$ || true`
         let may_move = are_appends_prompt || in_use == 0 || is_uneven;
-        if !may_move && self.stepped.elapsed() < LONGEST_PAUSE {
+        if may_move {
+            // guard pauses-count-from-the-trouble: drop
+            self.stepped = Instant::now();
+        } else if self.stepped.elapsed() < LONGEST_PAUSE {
             return false;
         }
         let changes = self.way_home(placement, &takers);
         // The budget assumes shares of the average size, and some hold far more. These moves can wait, so they leave room for that.
         let budget = budget - budget / 4;
-        let trial = |&site| (site, if prompt.contains(&site) || is_uneven { TRIAL_SHARES } else { 0 });
-        let mut trials: BTreeMap<_, _> = self.rests.keys().map(trial).collect();
+        let trial = |(&site, rest): (&Site, &Rest)| {
+            // guard trials-take-time: `rest.has_lagged` -> `$ && false`
+            let is_on_trial = rest.has_lagged && rest.tried.is_some_and(|at| at.elapsed() < TRIAL);
+            let gets_more = prompt.contains(&site) && !is_on_trial || is_uneven;
+            (site, if gets_more { TRIAL_SHARES.max(2 * held_by(site, usize::MAX).count()) } else { 0 })
+        };
+        let mut trials: BTreeMap<_, _> = self.rests.iter().map(trial).collect();
         let is_due = |&&(share, owner): &&(Share, Option<Site>)| {
             let is_return = owner.is_some() && placement.owner(share).is_some();
             let trial = trials.get_mut(&share.home).filter(|_| is_return);
@@ -165,6 +192,7 @@ impl Mover {
         // guard budget-of-moves: `budget` -> `budget.max(usize::MAX)`
         for &(share, owner) in changes.iter().filter(is_due).take(budget).collect_vec() {
             placement.set(share, owner);
+            self.rests.entry(share.home).and_modify(|rest| rest.tried = Some(Instant::now()));
             self.stepped = Instant::now();
         }
         changes.is_empty()
@@ -273,7 +301,7 @@ mod tests {
         let (mut mover, site) = (Mover::new(), site_of(&seat(0).member));
         for (well_for, rest) in [(0, 20), (10, 40), (10, 80), (10, 80), (90, 20)] {
             tokio::time::advance(Duration::from_secs(well_for)).await;
-            (0..3).for_each(|_| mover.relieve(Some(site)));
+            (0..3).for_each(|_| mover.relieve(Some((site, false))));
             tokio::time::advance(Duration::from_secs(rest - 1)).await;
             assert!(mover.is_resting(site));
             tokio::time::advance(Duration::from_secs(1)).await;

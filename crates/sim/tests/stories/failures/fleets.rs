@@ -9,6 +9,7 @@ use futures::future::join_all;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rootline_engine::Settings;
+use rootline_protocol::Role;
 use rootline_sim::layout::Object;
 use rootline_sim::world::{Mishap, World};
 use rootline_sim::{Cluster, Tree};
@@ -16,6 +17,7 @@ use tokio::time::Instant;
 
 use crate::kit::*;
 use crate::stalls::fenced_logs;
+use crate::unfit_owners::fail_probes_of;
 
 const TREES: usize = 180;
 const PARTITIONS: u16 = 2;
@@ -251,6 +253,20 @@ fn nodes_that_return_get_nothing_while_appends_are_late() {
 }
 
 #[test]
+fn an_owner_that_has_rested_gets_nothing_while_the_store_is_slow_for_its_peers() {
+    fleet_story(async |mut fleet, cluster| {
+        fleet.watch_limits(6, |node, _| f64::from(node == "ingest-3")).await;
+        fleet.watch(12.0, async {}).await;
+        assert_eq!(fleet.owned_by(&["ingest-3"]), 0);
+        // Commits stay prompt, as when one of several stores is slow.
+        let failing = fail_probes_of(&cluster.world, cluster.named(|role| role == Role::Ingest));
+        assert_eq!(fleet.watch(16.0, async {}).await.takeovers, 0);
+        failing.release();
+        assert!(fleet.watch(16.0, async {}).await.takeovers > 0);
+    });
+}
+
+#[test]
 fn a_rolling_restart_hands_over_by_releases() {
     fleet_story(async |mut fleet, cluster| {
         let (before, owned) = (fleet.owners(), fleet.owned_by(&ZONE));
@@ -360,6 +376,22 @@ fn owners_whose_commits_are_slow_release_their_partitions_although_a_third_is_ba
 }
 
 #[test]
+fn a_lagging_owner_is_relieved_although_the_coordinator_keeps_stalling() {
+    fleet_story(async |mut fleet, cluster| {
+        let limp = async {
+            for _ in 0..7 {
+                cluster.pause(ZONE[0]);
+                wait(0.42).await;
+                cluster.resume(ZONE[0]);
+                wait(1.58).await;
+            }
+        };
+        tokio::join!(biased; limp, fleet.watch_limits(7, |node, _| f64::from(node == "ingest-3")));
+        assert_eq!(fleet.owned_by(&["ingest-3"]), 0);
+    });
+}
+
+#[test]
 fn an_heir_that_lags_only_while_it_takes_over_keeps_its_partitions() {
     fleet_story(async |mut fleet, cluster| {
         let lost = fleet.owned_by(&ZONE);
@@ -377,6 +409,44 @@ fn the_work_of_a_lagging_owner_makes_no_heir_lag() {
         let delay = |node: &str, count| f64::from(node == "ingest-3" || count > before[node] + owned / 4);
         let takeovers = fleet.watch_limits(9, delay).await;
         assert_eq!((fleet.owned_by(&["ingest-3"]), takeovers), (0, owned));
+    });
+}
+
+#[test]
+fn an_owner_that_was_relieved_gets_only_as_much_back_as_it_keeps_up_with() {
+    fleet_story(async |mut fleet, cluster| {
+        let owned = fleet.owned_by(&["ingest-3"]);
+        // Each slot of a round takes about `delay` longer.
+        let drag = async |delay: f64, turn: u32| {
+            wait(0.05 * f64::from(turn)).await;
+            let until = Instant::now() + Duration::from_millis(50);
+            let slots = hold(&cluster.world, "ingest-3", move |request| {
+                request.writes(Object::Slot) && Instant::now() < until
+            });
+            tokio::spawn(async move {
+                wait(delay).await;
+                slots.release();
+            });
+        };
+        let watch = async |fleet: &mut Fleet| {
+            let mut takeovers = 0;
+            for _ in 0..20 {
+                let delay = match 100 * fleet.owned_by(&["ingest-3"]) / owned {
+                    ..10 => 0.0,
+                    10..85 => 0.18,
+                    _ => 1.0,
+                };
+                let drags = join_all((0..40).map(|turn| drag(delay, turn)));
+                takeovers += fleet.watch(INTERVAL, async { drop(drags.await) }).await.takeovers;
+            }
+            takeovers
+        };
+        watch(&mut fleet).await;
+        let kept = fleet.owned_by(&["ingest-3"]);
+        assert!((1..owned).contains(&kept), "{kept} of {owned}");
+        assert_eq!(watch(&mut fleet).await, 0);
+        fleet.watch(16.0, async {}).await;
+        assert_eq!(fleet.owned_by(&["ingest-3"]), owned);
     });
 }
 
