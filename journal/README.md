@@ -132,6 +132,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Slow owners, and moves that start jobs](slow-owners.md)
 - [The fleet's table](fleet-table.md)
 - [Owners that pass their load on](passing-the-load-on.md)
+- [Moves that took seconds, and owners suspended for a slow store](moves-that-took-seconds.md)
 - [Checkpoints bound what an heir reads](checkpoints.md)
 - [Admission: what a node takes on, and from whom](admission.md)
 - [Overload: what answered slowness with more load](overload.md)

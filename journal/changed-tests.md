@@ -831,3 +831,6 @@ would make that path `corrupt`.
 and the mean came to 0.215, where a fifth is allowed. A climb reads whole cells, so no merge could meet that. The mean may now be the cells' own mean share plus 0.025, if that is more than a fifth. Its other bounds stay, and they too depend on the draw:
 one of six other rounds of seeds failed the bound for each hundred depths, by 0.01.
 It has since been [fixed](bugs/very-many-kinds.md#again-with-cells), and the mark is gone. Stricter: the clients ask once while no compact node runs, and again once the levels are built. The limit is the same.
+
+`an_owner_that_was_relieved_gets_only_as_much_back_…` was only a patch, and landed with **another fault.** Its phases and assertions are the same. The patch held an owner's slots and let them all go every 0.4 s. That left a quarter of its
+first copies under about 70 ms, so by the documented rule the owner often kept up. Each slot is now held for about 0.18 s, or 1 s where the patch had rounds of 1 s. It fails with no wait between steps, and with one of 4 s. Nobody else has checked it.

@@ -24,6 +24,19 @@ Each question was written here before its cluster was started. The machines are 
 The return is now worse than the cut. For 40 s after it there are 12 to 26 takeovers a second, while hosts take over 70% of some owner. The wait of 15 s at about 265 s came with hardly any takeover, and was not traced.
 Nor was the last wait, or the wave of suspensions that began as the load ended and lasted 28 s. No store's disk was full.
 
+### The third run
+
+**The question.** Why does a move from a slow owner take 6 to 12 s there, and why did 5 to 10 s pass before such an owner was relieved? The second run's records show both, but not what was waited for.
+So this run logs each slow stage of a takeover, and the coordinator's verdicts. It also has the first cures. One machine has not shown either delay, since its stores and links are never slow one at a time.
+
+### The fourth run
+
+**The question.** The third run traced its longest wait to a takeover that queued behind a search for the end of a live log. With that cured, do any takeovers still take seconds for no slow request, and what waits are left?
+
+### The fifth run
+
+**The question.** Does the build with [all the cures](moves-that-took-seconds.md#the-changes), and no extra logging, keep the targets? The fourth run lacked the rule that moves wait for a slow store.
+
 ## The brief's tree
 
 **The question.** Does a tree of 30 billion nodes with keys load with the new levels, and is the main job's p99 there within 1.5 times a small tree's? [The last attempt](where-the-time-goes.md) reached half of that size, with the old levels.

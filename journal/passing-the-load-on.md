@@ -36,7 +36,7 @@ Later the machines 18, 27 and 35 got their work back within a few seconds after 
 |---|---|---|
 | A relieved owner's shares go to all owners that keep up, in turn | It releases them, so heirs need not be few | `the_work_of_a_lagging_owner_makes_no_heir_lag` passes: each partition moves once |
 | For 10 s after a failure, lagging relieves nobody | A move from a slow heir stopped appends for 3 to 5 s, and its slow commits for one. The loads that the verdict compares are of before the failure until then | `an_heir_that_lags_only_while_it_takes_over…` passes: no second move |
-| An owner that was relieved gets a sixth of its shares back in a step, and only while it keeps up | It should stop at about what it can carry. The mover remembers it for ten minutes | **[Its story](passing-the-load-on/failing-story.patch) fails:** the owner got all 41 partitions back |
+| An owner that was relieved gets a sixth of its shares back in a step, and only while it keeps up | It should stop at about what it can carry. The mover remembers it for ten minutes | **Its story failed:** the owner got all 41 partitions back. [That was cured later](moves-that-took-seconds.md#the-changes) |
 | A writer that leaves its owner draws the next URL, in both clients | It halves the forwards of the busiest survivors. Python's all went to the first URL | none; each client has a test |
 
 The third change is too quick for its evidence, by my reading. Six steps took about 7 s, and it takes nine slow slots of twelve, each at least 0.2 s apart, to show that an owner is behind. Its first slots, with little work, were fast.
