@@ -76,6 +76,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [Questions across the tree](across-the-tree.md)
 - [SQL with windows along paths](sql.md)
+- [A model's trial of the guide to SQL](sql-trial.md)
 - [Scans on all query nodes](spread-scans.md)
 - [The priority of scans](priority-of-scans.md)
 - [Every other call, timed](other-calls.md)
