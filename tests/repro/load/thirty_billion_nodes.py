@@ -4,7 +4,6 @@ Promises B9 and B10: such a tree loads, and the queries' p99 is under 5 s.
 --control loads a million."""
 
 # By hand: it takes the whole machine for hours, and 1 TB of disk.
-# Open: 30 billion nodes were loaded only with 0.2.0, whose index is gone.
 
 from rig_bench import *
 

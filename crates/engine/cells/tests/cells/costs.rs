@@ -106,6 +106,27 @@ fn a_giant_cell_keeps_its_long_branches_however_many_they_are() {
     }
 }
 
+/// A known issue: only the paths to the newest nodes are kept.
+#[test]
+#[should_panic(expected = "is read from its blocks")]
+fn a_giant_cell_keeps_a_long_branch_that_has_ended() {
+    let rules = Rules { top_level: 30, giant_nodes: 3000, giant_tips: 20, ..small_rules(5) };
+    let mut tree = Grower::new(rules);
+    let mut trunk = tree.rollout(1, None);
+    let mut branch = trunk;
+    for window in 0..9 {
+        for _ in 0..if window < 4 { 10 } else { 0 } {
+            branch = tree.rollout(3, Some(branch));
+        }
+        trunk = tree.rollout(3, Some(trunk));
+        tree.append(1000, |_, _, _| Some(trunk));
+        tree.window();
+    }
+    tree.runs.merge(0, 1, &[], Form::Rows, rules);
+    let blocks = tree.ask(branch).blocks;
+    assert!(blocks <= rules.dead_end_blocks.into(), "the branch is read from its blocks: {blocks}");
+}
+
 #[test]
 fn a_giant_cell_keeps_paths_that_go_back_and_forth_between_its_runs() {
     for seed in 0..10 {

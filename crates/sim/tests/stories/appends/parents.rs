@@ -260,3 +260,76 @@ fn many_owners(most_ms: u64) {
         assert!(calls < 700.0 && reads < 500.0, "{calls} calls, {reads} reads");
     });
 }
+
+/// A known issue: the depths are only in memory.
+#[test]
+#[should_panic(expected = "parents were read")]
+fn old_parents_need_no_read_after_their_owner_has_restarted() {
+    story(|world| async move {
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], with_small_caches(12_000)).await;
+        let mut old = Pen::open(&tree, "query-0").await;
+        for _ in 0..8 {
+            old.write(1000).await;
+        }
+        fall_silent(&cluster).await;
+        cluster.restart("ingest-0").await;
+        let mut new = Pen::start(&tree, 1).await;
+        let children = fork(&tree, new.stream, (old.stream..old.stream + 3000).step_by(271));
+        let [_, of_store] = sources_of_parents(&tree, new.send(children)).await;
+        assert_eq!(of_store, 0, "parents were read");
+    });
+}
+
+/// A pen at each of two owners. The second one's next node is a child of the first one's last.
+async fn parent_and_child(world: &Arc<World>) -> [Pen; 2] {
+    let cluster = Cluster::start(world, Settings::for_memory(256 << 20), [2, 1, 1]).await;
+    wait(2.0).await;
+    let tree = &Tree::create(&cluster, "main", 2).await;
+    let (mut parents, mut children) = (pen_in(tree, 0).await, pen_in(tree, 1).await);
+    children.write(1).await;
+    children.tip = Some(parents.write(5).await);
+    assert_ne!(parents.owner, children.owner);
+    [parents, children]
+}
+
+/// A known issue: the call is repeated only when it has timed out.
+#[test]
+#[should_panic(expected = "the append took")]
+fn a_lost_call_about_parents_is_soon_repeated() {
+    // Only some losses are silent.
+    stories(0..48, |world| async move {
+        let [parents, mut children] = parent_and_child(&world).await;
+        let (began, from) = (world.now(), children.owner.clone());
+        world.network.cut(&from, &parents.owner);
+        let mend = async {
+            wait(0.05).await;
+            world.network.mend(&from, &parents.owner);
+        };
+        join(children.write(1), mend).await;
+        let took = world.now() - began;
+        assert!(took < Duration::from_secs(4), "the append took {took:?}");
+    });
+}
+
+/// A known issue: an owner that is not writing the parent's partition is asked again after the child's write.
+#[test]
+#[should_panic(expected = "the bystander waits")]
+fn a_parents_owner_that_turns_late_holds_up_only_the_child() {
+    stories(0..4, |world| async move {
+        let [parents, mut children] = parent_and_child(&world).await;
+        let (tree, owner) = (&parents.tree, children.owner.clone());
+        // The owners stop writing partitions that are idle.
+        wait(400.0).await;
+        let mut bystander = pen_in(tree, 1).await;
+        bystander.write(1).await;
+
+        let upload = hold(&world, &owner, |request| request.writes(Object::Slot));
+        children.attempt(&owner, 1);
+        upload.sprung().await;
+        tree.cluster.pause(&parents.owner);
+        upload.release();
+        let append = bystander.attempt(&owner, 1);
+        wait(0.3).await;
+        assert!(append.is_finished(), "the bystander waits");
+    });
+}

@@ -293,3 +293,23 @@ fn a_tree_that_fills_its_owners_link_keeps_no_light_tree_waiting_for_long() {
         });
     }
 }
+
+/// A known issue: a first standstill counts as silence.
+#[test]
+#[should_panic(expected = "its log is fenced")]
+fn an_owner_that_stands_still_for_under_a_second_keeps_its_log() {
+    stories(0..4, |world| async move {
+        let (cluster, _) = scene_with(&world, [3, 1, 0], Settings::for_memory(1 << 30)).await;
+        let mut pens = light_trees(&cluster, 20).await;
+        wait(5.0).await;
+        let stand_still = async {
+            cluster.pause("ingest-1");
+            wait(0.9).await;
+            cluster.resume("ingest-1");
+        };
+        tokio::join!(biased; stand_still, write_all(&mut pens));
+        write_all(&mut pens).await;
+        let is_fenced = world.stored(Object::Slot).iter().any(|key| world.is_fence(key));
+        assert!(!is_fenced, "its log is fenced");
+    });
+}

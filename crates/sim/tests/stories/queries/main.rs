@@ -23,6 +23,7 @@ mod path_costs;
 mod properties;
 mod reads;
 mod repairs;
+mod shortfalls;
 mod spread;
 mod sql;
 mod streaming;

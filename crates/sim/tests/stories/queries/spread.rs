@@ -1,7 +1,7 @@
 //! Scans that are spread over the query nodes. No question here is asked twice: a helper's fate is never an error.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,7 +14,7 @@ use rootline_protocol::{
 use rootline_sim::Tree;
 use rootline_sim::layout::Object;
 use rootline_sim::workload::fall_silent;
-use rootline_sim::world::World;
+use rootline_sim::world::{Mishap, World};
 
 use crate::kit::*;
 use crate::sql::{assert_agrees, evaluate, events, forest, grow, scanned};
@@ -261,5 +261,25 @@ fn helpers_send_what_the_steps_of_a_scan_leave() {
         tokio::time::sleep(Duration::from_secs(2)).await;
         let reads = scene.reads_during(async { assert_eq!(sum(Some("add".into())).await, whole) }).await;
         assert_eq!(reads.map(|reads| reads > 0), [true, true, true, false]);
+    });
+}
+
+/// A known issue: nobody takes over the share of the node that was asked.
+#[test]
+#[should_panic(expected = "the scan waits for its leader")]
+fn a_slow_leader_only_does_less() {
+    story(|world| async move {
+        let scene = Scene::new(&world).await;
+        // It reads what it needs for the plan, and is stuck once a helper is at work.
+        let has_begun = OnceLock::new();
+        let stuck = world.store.trap_all(Mishap::SlowRequest, move |request| {
+            if request.reads(Object::Data) && HELPERS.contains(&&*request.caller) {
+                has_begun.get_or_init(|| ());
+            }
+            request.reads(Object::Data) && request.is_from("query-0") && has_begun.get().is_some()
+        });
+        let answered = tokio::time::timeout(Duration::from_secs(20), scene.ask(6)).await;
+        assert!(stuck.catches() > 0);
+        assert!(answered == Ok(Ok(scene.answers[6].clone())), "the scan waits for its leader");
     });
 }
