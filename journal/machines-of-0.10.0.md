@@ -7,7 +7,7 @@ Each question was written here before its cluster was started. The machines are 
 **The question.** Do 45 machines of four cores take 5M nodes a second in 1,000 trees, and survive the loss and the return of a third of them? No append may wait over 5 s, and no healthy owner may be suspended.
 0.9.0 [failed this](separate-machines.md#one-run-of-090). One machine cannot say: it carries a tenth of that rate, has no real partitions, and no host takes its cores from one process alone.
 
-**Both runs failed.** Neither had a wrong answer or a lasting storm. They had [0.9.0's command](separate-machines.md#one-run-of-090), 30 ingest, 6 query and 9 compact machines, 16 stores and 12 generators. A third of each role was cut off for 40 s, at about 160 s.
+**All six runs failed.** The first two had no wrong answer and no lasting storm. They had [0.9.0's command](separate-machines.md#one-run-of-090), 30 ingest, 6 query and 9 compact machines, 16 stores and 12 generators. A third of each role was cut off for 40 s, at about 160 s.
 
 | | 0.9.0 | [first run](machines-of-0.10.0/fleet-1.txt), `c25fba9f` | [second run](machines-of-0.10.0/fleet-2.txt), with [the cures of the first](passing-the-load-on.md) |
 |---|---|---|---|
@@ -21,8 +21,8 @@ Each question was written here before its cluster was started. The machines are 
 
 **The last column is not all the engine's gain.** Its benchmark's writers gather what is overdue, as the clients do, and the earlier ones could not catch up. Its hosts also took less: 8 to 16 cores of the owners' 120, against 7 to 22.
 
-The return is now worse than the cut. For 40 s after it there are 12 to 26 takeovers a second, while hosts take over 70% of some owner. The wait of 15 s at about 265 s came with hardly any takeover, and was not traced.
-Nor was the last wait, or the wave of suspensions that began as the load ended and lasted 28 s. No store's disk was full.
+The return is now worse than the cut. For 40 s after it there are 12 to 26 takeovers a second, while hosts take over 70% of some owner. The wait of 15 s at about 265 s came with hardly any takeover.
+A wave of suspensions began as the load ended, and lasted 28 s. No store's disk was full. [All of these were traced later](moves-that-took-seconds.md).
 
 ### The third run
 
@@ -36,6 +36,39 @@ So this run logs each slow stage of a takeover, and the coordinator's verdicts. 
 ### The fifth run
 
 **The question.** Does the build with [all the cures](moves-that-took-seconds.md#the-changes), and no extra logging, keep the targets? The fourth run lacked the rule that moves wait for a slow store.
+
+### The sixth run
+
+**The question.** In each of the last four runs some store had no idle time, since the stores use 55 to 65% of their cores before hosts take any. Which waits are left with 32 stores of four cores, where there were 16 of three?
+
+### What those four runs showed
+
+**None kept the 5 s, and the waits are no shorter than in the second run.** What did change is that no owner was suspended unless it was cut off. But the records of these runs end with the load, so they do not cover the time of the second run's wave.
+The benchmark reported no wrong answer. Each run had other hosts, the same command, and a release build without link-time optimisation or SQL.
+
+| | [third](machines-of-0.10.0/fleet-3.txt) | [fourth](machines-of-0.10.0/fleet-4.txt) | [fifth](machines-of-0.10.0/fleet-5.txt) | [sixth](machines-of-0.10.0/fleet-6.txt), with 32 stores |
+|---|---|---|---|---|
+| the build | the cures of the detector, and trials of 4 s | also, a release ends a search | all cures | all cures |
+| nodes a second, in the last 190 s | 4.97M | 4.94M | 4.95M | 4.95M |
+| longest wait before the cut, s | **17** | **21** | **7.0** | **25** |
+| at the cut | **15** | **12** | **17** | **21**, most of it from before |
+| in the 50 s after the return | **12** | **13** | **13** | **21** |
+| seconds of 320 with a wait of over 5 s. The second run had 63 | 72 | 101 | 81 | 282 |
+| owners suspended, but not cut off | 0 | 0 | 0 | 0 |
+| such suspensions of query and compact nodes | 1 | 16 | 2 | 1 |
+| reliefs of lagging owners | 5 | 3 | 10 | 31 |
+| takeovers | 3,019 | 2,793 | 3,180 | 5,313 |
+| spans of 10 s, of 32, in which some store was under 10% idle. The second run had 7 | 9 | 27 | 24 | 18 |
+| cores that hosts took from the owners' 120 | 7 to 16 | 7 to 16 | 3 to 9 | 11 to 21 |
+| appends and compaction, a month | $71,700 | $74,700 | $71,400 | $87,300 |
+
+- In the third run, one store was overloaded from 148 to 168 s, which covers the cut. In the fourth, a host took 37 to 78% of one store from 50 s on, and reads of 22 bytes took several seconds there.
+- In the fifth, most takeovers of the cut had ended after 4 s, but those of two heirs took 7 to 13 s. That build logged no stages, so the cause is not known. At the return, two owners' slots took 0.5 to 1.3 s to write.
+- **The sixth did not answer its question.** Twice the stores still left one without idle time, and hosts took more from the owners than in any other run. Perhaps the added machines shared those hosts. Owners lagged from the first seconds, one after another.
+  One wrote its slots in 0.9 to 2.8 s for 20 s, and was not relieved. That was not traced. Before the cures it might have been suspended.
+
+So these runs cannot show what a cure gains, nor rule out that one costs something. Each took 38 core-hours, and the sixth 51.
+They do show that the target asks for more than cheap failovers. While hosts take most of one machine of 46, writers that fork from each other must get past it within a few seconds.
 
 ## The brief's tree
 

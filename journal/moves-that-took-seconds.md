@@ -34,7 +34,7 @@ Shorter cases, of 1.5 to 2 s, were common during the return.
 
 ## The changes
 
-Each story fails without its change, and passes with it. The pause was not taken out by itself. The runs on separate machines differ too much in their hosts to show a gain of any one.
+Each story fails without its change, and passes with it. The pause was not taken out by itself. [The runs on separate machines](machines-of-0.10.0.md#what-those-four-runs-showed) differ too much in their hosts to show a gain of any one, and **their waits did not fall.**
 
 | change | its story | without | with |
 |---|---|---|---|
@@ -55,7 +55,7 @@ An owner that loses the store just after its last append may stay for 20 s, unle
 
 - **That a stalling coordinator had delayed the reliefs.** In the second run it was a compact node with no idle time. But no coordinator stalled in the later runs, and reliefs were as late. The change stays, since its story shows that it can happen.
 - **That 4 s would do for a trial.** On separate machines an owner lagged again 8 s after its first shares had come, and the story failed with 4 s too.
-- **[Relieving several owners at once](moves-that-took-seconds/several-reliefs.patch).** With three slow owners of 27, they lost their partitions at the same times with and without it. The third and fourth runs had it, and never two owners that lagged together.
+- **[Relieving several owners at once](moves-that-took-seconds/several-reliefs.patch).** With three slow owners of 27, they lost their partitions at the same times with and without it. The third and fourth runs had it, and never two owners that lagged together. The sixth lacked it, and often had several, so it deserves another look.
 - **[Ending a search at the first place that its listing lacked](moves-that-took-seconds/no-chase.patch).** It should stop the chase for every reader, and the fourth run had it. My story did not reach that code, and a slow reader was slow with it too. A change to how a log's end is found should not land on reasoning alone.
 
 ## What is left
