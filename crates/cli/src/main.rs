@@ -99,7 +99,7 @@ enum Command {
     Recover(rootline_server::RecoverArgs),
     /// Copy a snapshot of a tree to another bucket while appends go on; only what is new is copied
     Backup(rootline_server::BackupArgs),
-    /// Put a tree's backup into a store that has never held that tree
+    /// Put a tree's backup into a store that has no tree of that name
     Restore(rootline_server::RestoreArgs),
     /// Describe one stored object
     Inspect(inspect::Args),

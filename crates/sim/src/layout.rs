@@ -87,7 +87,7 @@ impl Object {
         }
     }
 
-    /// The sorts of spans include their counterparts among the runs, so that a story can be told with either design.
+    /// The sorts of spans include their counterparts among the runs, so that one story serves old trees and new ones.
     pub fn includes(self, key: &str) -> bool {
         match (self, Object::at(key)) {
             (Object::Spans, Some(Object::Cells)) | (Object::LevelsManifest, Some(Object::RunsManifest)) => {

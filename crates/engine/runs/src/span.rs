@@ -24,7 +24,7 @@ pub struct SpanName {
     pub tree: u64,
     /// Its last node.
     pub id: NodeId,
-    /// Of its first node. Blocks that a merge has joined hide anchors, so a span built again may start higher.
+    /// Of its first node. Blocks that a merge has joined hide anchors, so a span that an earlier release built again may start higher.
     pub depth: u32,
 }
 

@@ -16,7 +16,7 @@ const MEMORY_BYTES: u64 = 4 << 30;
 #[derive(Clone)]
 pub struct VerifyOptions {
     pub repair: bool,
-    /// Takes the primary data for sound, which saves reading all that is not on a trunk.
+    /// Takes the primary data for sound, which saves reading the blocks that the levels do not repeat.
     pub levels_only: bool,
     /// Those of the levels must be the cluster's.
     pub settings: Settings,

@@ -100,10 +100,10 @@ pub struct Settings {
     /// old blocks have no promotions, so their cells can be giant and their paths slower. Turn it on to measure that, or before
     /// a release that no longer reads spans. See journal/from-spans-to-runs.md.
     pub replaces_spans: bool,
-    /// The skiptree's levels that are stored, and then the one whose nodes group the rows of the highest.
-    /// A query reads about 11, 16 and 25 of their spans on a path 400,000 deep.
+    /// The skiptree's levels that formats 3 to 10 stored as spans, and then the one whose nodes group the rows of the highest.
+    /// The third is also the level of the cells' tops.
     pub stored_levels: [u32; 4],
-    /// How much of the logs makes a window. A longer one decompresses each block fewer times.
+    /// The time between two windows of a busy tree.
     pub window_interval: Duration,
 
     /// A node that meets a tree of up to this size reads its runs whole, side by side.
@@ -127,7 +127,7 @@ pub struct Settings {
     pub store_reads_in_flight: usize,
     /// The store is known to take one write a second to a name. Otherwise a 429 tells.
     pub one_write_a_second: bool,
-    /// Of one query, so that a path with no spans leaves reads to the others.
+    /// Of one query, so that a path with no levels leaves reads to the others.
     pub lookups_in_flight: usize,
     /// An append is offered to whichever node owns its partition for this long.
     pub route_deadline: Duration,

@@ -18,7 +18,7 @@ pub enum Stage {
     Archiving,
     TableMerge,
     Collection,
-    /// Building the lowest stored level, and those above it.
+    /// Building the levels: their windows, their merges, and their spine.
     LowLevel,
     HighLevel,
     LevelMerge,

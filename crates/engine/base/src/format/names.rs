@@ -201,7 +201,6 @@ pub fn project_copy(name: &str) -> Path {
     project(&format!("{name}.copy"))
 }
 
-/// By the hash of the kinds and the rules that it counts by. A dropped tree's are collected with its levels.
 /// A scratch object that a long recovery of the tree keeps changing.
 pub fn pulse_of_recovery(tree: u64) -> Path {
     format!("{PROBES}/{tree:016x}").into()
@@ -215,6 +214,7 @@ pub fn bug_tables(tree: u64) -> Path {
     tree_folder(tree).join("bugs")
 }
 
+/// By the hash of the kinds and the rules that it counts by. A dropped tree's are collected with its levels.
 pub fn bug_table(tree: u64, grouping: u64) -> Path {
     bug_tables(tree).join(format!("{grouping:016x}"))
 }
@@ -282,9 +282,9 @@ pub struct PartitionKey {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Folder {
     Partition(PartitionKey),
-    /// The stored levels of a tree's incarnation.
+    /// The spans of a tree's incarnation, which formats 3 to 10 wrote.
     Levels(u64),
-    /// The same, where they are runs that are sorted by cell.
+    /// Its levels, which are runs that are sorted by cell.
     Runs(u64),
 }
 

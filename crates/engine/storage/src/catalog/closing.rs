@@ -4,7 +4,7 @@
 //! 2. In each partition the open epoch is ended, and the seal of any takeover that read the descriptor too early is broken.
 //! 3. The descriptor says `Closed`.
 //!
-//! A policy's close gives way to writers. In its step 1 the policy is only `Due`, and a takeover takes that back.
+//! A policy's close gives way to writers. In its step 1 the policy is only `Expiring`, and a takeover takes that back.
 
 use std::sync::Arc;
 

@@ -11,7 +11,7 @@
 //! | 1 to 3 | Pages of whole rows, with each number less that of the row before, and no final 0 | `rows` |
 //! | 3 | Tables of young runs, ripe segments and levels, which all read as runs | `table` |
 //! | 4 | For a key, the row: the first number of its term, 0, the id | `rows` |
-//! | 1 to 7 | A log in each partition's folder. From format 4 on, a commit's voucher has its writer's witness and count | `log/partition/old_log` |
+//! | 1 to 7 | A log in each partition's folder. From format 4 on, a commit's voucher has its writer's witness and count | `partition/old_log` |
 //! | 1 to 7 | **Untied** slots, with no list of ties. A job rebuilds those, and gives a lost parent's tie the epoch 2^64 − 1 | `catalog/untied` |
 
 pub(super) mod findings;
