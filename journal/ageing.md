@@ -50,6 +50,27 @@ Key lookups went from 14.0 reads after a year to 9.0 with the second row.
   block, so nothing was left to balance. The story now has blocks with room for any node.
 - Each node's memory seemed to double with age. The young tree had simply not filled the caches.
 
+## The compact node's memory after a week
+
+Before 0.10.0, `aged_tree` failed: the compact node held 561,572 bytes after a day and 706,974 after a week, 1.259 times as much where 1.25 is allowed.
+The guess was a map of the builder that is never emptied. There is none. An allocator that took a backtrace of each free at the node's death gave:
+
+| kB | day | week | limit |
+|---|---|---|---|
+| bodies | 55 | 145 | 131 |
+| indexes | 137 | 156 | 131 |
+| heads | 115 | 112 | 131 |
+| parts | 122 | 128 | 131 |
+| decoded pages | 38 | 53 | 66 |
+| all else | 94 | 113 | |
+
+So most of the growth is a cache that the day's queries do not fill on that node. The rest of "all else" is tables of flights at their largest size, the members
+that the test has restarted, and the manifests. Two caches exceed so small a limit, since the slots for evicted keys and spare ones are not weighed.
+
+A decoded page kept its compressed frame, which nothing read again. Without it the figures are 560,161 and 689,549, or 1.231, and the counts of requests are the same.
+The margin is 10 kB, and a change in what the day's paths read can use it up. Weighing the slots was estimated to give 1.22, and would shift the evictions in every
+story with small caches, so it was not tried. The cure would be a test that fills every cache before it measures.
+
 ## Left
 
 - The archive's index rows are rewritten about five times for each level if their keys are random. A tree with a key on every node, or with rows for children in

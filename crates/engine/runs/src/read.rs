@@ -53,12 +53,14 @@ pub struct StoredPage {
 #[derive(Clone, Copy)]
 pub struct PagePlace {
     pub address: Address,
-    /// About the memory of a [`DecodedPage`].
+    /// About the memory that it takes to make a [`DecodedPage`].
     pub bytes: usize,
 }
 
+/// It does not keep its frame, which is freed once the cache of frames has evicted it.
 pub struct DecodedPage {
-    page: Page,
+    ids: Vec<u64>,
+    payloads: Payloads,
     bytes: usize,
 }
 
@@ -138,11 +140,11 @@ pub fn as_span(page: &Page, file: u64, copy: CopyFrames) -> Option<SpanCopy> {
 
 impl DecodedPage {
     pub fn ids(&self) -> &[u64] {
-        &self.page.outline.ids
+        &self.ids
     }
 
     pub fn payloads(&self) -> &Payloads {
-        self.page.payloads().expect("they were decoded before it was made")
+        &self.payloads
     }
 }
 
@@ -234,12 +236,12 @@ impl<K: From<RunPart> + From<FrameName> + Hash + Eq + Clone + Send + Sync + 'sta
                     Some(frame) => frame.bytes.clone(),
                     None => name.read(&cache, &storage.store, &trace).await?,
                 };
-                let decode = move || Page::open(&frame).filter(|page| page.payloads().is_some());
+                let decode = move || {
+                    let page = Page::open(&frame)?;
+                    Some(DecodedPage { payloads: page.payloads_anew()?, ids: page.outline.ids, bytes })
+                };
                 let page = storage.runtime.compute(bytes, decode).await;
-                Ok(DecodedPage {
-                    page: page.ok_or_else(|| Fault::Damaged(folder.data(file).path().into()))?,
-                    bytes,
-                })
+                page.ok_or_else(|| Fault::Damaged(folder.data(file).path().into()))
             }
         };
         self.decoded.get_or_load(RunPart::Decoded(tree.id, place.address), trace, decode).await

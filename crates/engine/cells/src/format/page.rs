@@ -247,7 +247,7 @@ impl Page {
     }
 
     /// The same, which the page does not keep.
-    pub(crate) fn payloads_anew(&self) -> Option<Payloads> {
+    pub fn payloads_anew(&self) -> Option<Payloads> {
         self.decode_payloads().filter(|payloads| payloads.len() == self.outline.ids.len())
     }
 
