@@ -1,15 +1,18 @@
 """Aims faults at trunks, trees of 0.9.0, old parents and spread SQL. Every answer is compared with a model.
 
 ROOTLINE=target/debug/rootline RELEASE_0_9_0=rootline-0.9.0 PYTHONPATH=tests/repro \
-    python/.venv/bin/python journal/aim-at-deep-trees.py trunks|upgrade|depths|lost|archive|sql|behind|midway|hanging|kinds SEED
+    python/.venv/bin/python journal/aim-at-deep-trees.py trunks|upgrade|depths|lost|archive|sql|behind|midway|hanging|kinds|giants|lines SEED
 """
 
+import base64
 import collections
+import contextlib
 import functools
 import json
 import os
 import random
 import re
+import subprocess
 import sys
 import threading
 import time
@@ -687,6 +690,99 @@ def kinds():
     stage(manifest_of_runs())
     assert verify() == 0
     prune(tips)
+
+
+def giants():
+    """Cells that compact nodes of 64 MiB cannot hold: many lineages, a few with many dead ends, or one of large nodes."""
+    start("--ingest", "2", "--query", "2", "--memory", "1GiB", "--compact", "2")
+    for name in c.names("compact"):
+        command = c.procs[name]["command"]
+        command[command.index("--memory") + 1] = "64MiB"
+    restart(*c.names("compact"))
+    lineages, dead_ends, steps = [(150, 0, 12), (4, 440, 10), (1, 0, 1800)][int(sys.argv[2]) % 3]
+    tips, firsts = [extend(None, 30)] * lineages, [stream(url, "t") for _ in range(5)]
+    for round in range(150):
+        aboves = [above for tip in tips for above in [tip] * (dead_ends + 1) + [-1] * (steps - 1)]
+        last = send(firsts[round % 5], aboves, 1000)
+        firsts[round % 5] += len(aboves)
+        tips = [last - (dead_ends + steps) * later for later in reversed(range(lineages))]
+        time.sleep(0.6)
+        if round % 15 == 14:
+            check(tips, 2)
+            restart(dice.choice(["query1", *c.names("compact")]))
+    time.sleep(30)
+    restart("query1")
+    check([*tips, *dice.sample(range(len(ids)), 3)], 40)
+    manifest_of_runs()
+    text = "".join(run("inspect", c.dir + "/manifest")[1].split())
+    stage(re.findall(r"tier:(\d+).*?largest_cell:\(\d+,(\d+)", text))
+    stage(must(url, "GET", "/v1/trees/t/status")["levels"])
+    check_others(tips[0], tips[-1])
+    check_all()
+    assert verify() == 0
+    prune(tips * 2)
+
+
+ODD = [*'"\\{}[],: -+.e019\t\r\x7f\u2028\ufeff\xa0é😀', "", "null", "\\u0041", "\\ud800", '\\"', "9223372036854775807",
+       ',"time":1', ',"body":"b"', ',"key":"z"', ',"events":[]', '{"kind":"k","body":""}', ',"body_base64":"/w"']  # fmt: skip
+
+
+def as_python_reads(line):
+    """The key and the events. It raises an error for a line that the agent should refuse."""
+
+    def fields(pairs):
+        assert len(dict(pairs)) == len(pairs)
+        return {name: value for name, value in pairs if value is not None or name not in names}
+
+    def event(kind, time=None, body=None, body_base64=None):
+        assert (body is None) != (body_base64 is None) and kind.encode()
+        assert time is None or (type(time) is int and -(2**63) <= time < 2**63)
+        if body is None:
+            body = base64.b64decode(
+                body_base64.rstrip("=") + "=" * (-len(body_base64.rstrip("=")) % 4), validate=True
+            )
+            assert base64.b64encode(body).decode().rstrip("=") == body_base64.rstrip("=")
+        return {"kind": kind, "time": time, "body": body if body_base64 is not None else body.encode()}
+
+    names = ["parent_key", "events", "time", "body", "body_base64"]
+    node = json.loads(line.lstrip("\ufeff"), object_pairs_hook=fields)
+    assert set(node) <= {"key", "events"} and node["key"].encode() and type(node.get("events", [])) is list
+    return node["key"], [event(**one) for one in node.get("events", [])]
+
+
+def lines():
+    """The agent gets usual lines with up to three odd changes each. What it saves is compared with Python's reading."""
+    start("--ingest", "1", "--query", "1")
+    sent, wanted = [], {}
+    for number in range(200_000):
+        own = [
+            {"kind": "log", "time": dice.choice([0, -7, 10, -(2**63)]), "body": "é, {}"},
+            {"kind": "b", "body_base64": "/w"},
+        ]
+        node = {"key": "@", "parent_key": None, "events": own[: dice.randrange(3)]}
+        line = json.dumps(node, ensure_ascii=False, separators=dice.choice([None, (",", ":")]))
+        for _ in range(dice.randrange(4)):
+            at = dice.randrange(len(line) + 1)
+            line = line[:at] + dice.choice(ODD) + line[at + dice.choice([0, 0, 1, 4]) :]
+        if "@" in line and re.search('"parent_key": ?null', line):
+            sent.append(line.replace("@", f"<{number}>"))
+            with contextlib.suppress(Exception):
+                key, own = as_python_reads(sent[-1])
+                wanted[key] = (own, sent[-1])
+    command = [BIN, "agent", "t", "--url", url, "--spool", c.dir + "/spool"]
+    subprocess.run(command, input="\n".join(sent).encode(), capture_output=True, check=False)
+    got = {row["key"]: row["events"] for row in arrow("GET", "/v1/trees/t/export").to_pylist()}
+    refusals = {
+        it["line"]: it["error"]
+        for it in map(json.loads, Path(c.dir, "spool/refused.jsonl").read_bytes().split(b"\n")[:-1])
+    }
+    stage(f"{len(sent)} lines, {len(got)} saved, {len(refusals)} refused, {len(wanted)} valid")
+    assert all(key in wanted and wanted[key][0] == own for key, own in got.items())
+    assert len(got) + len(refusals) == len(sent)
+    missing = [line for key, (_, line) in wanted.items() if key not in got]
+    stage(
+        collections.Counter(re.sub(r"\d+", "N", refusals.get(line, "?")) for line in missing).most_common(9)
+    )
 
 
 globals()[{"depths": "depths_"}.get(sys.argv[1], sys.argv[1])]()

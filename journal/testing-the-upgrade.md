@@ -48,6 +48,27 @@ The old pages on the API, limits, stores, deploying and the Rust client were com
 | A merge surveys a giant cell, and has uneven ranges | Nothing was found | **None:** no tree here is known to have had a giant cell |
 | A stop is passed on, scans' priority, and backups on MinIO | Nothing was found | None |
 
+## A second tester
+
+Another model read the same changes again, and those to ownership that followed. **It found no loss and no wrong answer, and one way to be stuck for good.**
+
+**An owner that had lost one store of several could keep its failing partitions for ever.** An owner that still commits had just been changed to be relieved, and never suspended.
+But only a third of the owners is ever out for slowness, and the partitions of an owner with failed probes are not moved as stuck. In the story `two_of_three_owners_that_have_lost_a_store_…`,
+one owner was relieved, the other stayed, and appends still failed after 90 s, in four seeds of four. Commits now excuse failed probes for a minute. The story then passes in 24 seeds of 24, with a limit of 80 s.
+
+The price is that a store which is slow for all for over a minute can again get a committing owner suspended, if one peer is lucky. Ending the excuse at 20 s would undo most of the change.
+Ending it only for owners whose partitions are reported as stuck would be more exact, and was not tried.
+
+| change | reading | fault |
+|---|---|---|
+| Giant cells, final runs, and files' true ranges of cells | Sound. Readers only need a range to hold the file's cells, so a wider one is still right. No sum meets a final run's size | [`giants`](aim-at-deep-trees.py), seeds 0 to 2, on a development build. Two compact nodes of 64 MiB were killed now and then. Each tree had 270,030 nodes, and 100 paths, an export, `verify` and a pruning were right. With dead ends the runs were merged. With 150 lineages many became final. **With one lineage of 2 kB events, none of 86 runs was merged** |
+| The agent's scanner | Sound | [`lines`](aim-at-deep-trees.py): 138,312 lines with odd changes. All 54,249 that were saved are what Python's `json` reads. It refused 33 that Python takes. The 31 that were looked at have a comma in a kind, or the time `-0` |
+| A release ends a search of the old log | Sound. The waiter is made before the cursor is read, so it misses no release. The dropped search could already be dropped by an error | None |
+| The collector waits amid moves | It deletes no more than before. While owners change every 28 s or more often, it ends no epoch of a large log | None |
+| Old ancestors are sought in the archive first | Sound. Every source is still read before a miss | None |
+| Lookups count their heads | No deadlock was found. One lookup is always allowed, and any part of a query can end its wait for a place | None |
+| The upgrade's witnesses, a passed-on stop, scans' priority, backups on MinIO, the spool's index, a rebuilt manifest's pieces | Nothing was found. If a node is killed between replacing the old roster and setting the witnesses back, no other node finishes that | None |
+
 ## Wrong guesses
 
 - *An export of 0.9.0 lacks a parent.* Its CSV gives a root as its own parent.

@@ -27,6 +27,9 @@ pub const LEAST_PROMPTNESS: u32 = 60;
 const WORSE: u32 = 3;
 /// A member is stuck if it has passed no probe of the store in this time, which is enough for three.
 pub const STUCK_AFTER: Duration = percent(PROBE_TIME, 270);
+/// Only a third of the owners is ever relieved. The others' commits must not keep their failing appends with them for good.
+// guard commits-excuse-for-a-while: `(3)` -> `(3000)`
+const COMMITS_EXCUSE_FOR: Duration = STEADY_AFTER.saturating_mul(3);
 /// An append waits for two such writes, so with slower ones it is not prompt.
 const SLOW_COPY: Duration = percent(PROMPT, 50);
 /// Two owners' slots differ by up to this much on the same store.
@@ -292,7 +295,7 @@ impl Watch {
         if own.gets_on && !is_lasting {
             Health::Doubtful
         // guard slow-commits-are-no-failure: if $ && false
-        } else if own.commits {
+        } else if own.commits && own.wait < COMMITS_EXCUSE_FOR {
             // It can release its partitions, and a fence would stop them all at once.
             if better >= peers.len().div_ceil(2).max(1) { Health::Late } else { Health::Doubtful }
         } else if own.wait > 2 * STUCK_AFTER && better >= least_better {

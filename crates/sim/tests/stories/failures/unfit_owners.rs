@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use futures::future::join_all;
 use itertools::Itertools;
 use rootline_engine::{Settings, stripe_of};
 use rootline_protocol::Role;
@@ -155,6 +156,51 @@ fn an_owner_whose_probes_fail_and_whose_commits_are_slow_releases_its_partitions
             assert!(serves(&world, victim) && began.elapsed().as_secs() < 10, "after {:?}", began.elapsed());
         }
         assert_eq!(fenced_logs(&world), 0);
+    });
+}
+
+/// Only a third of the owners is ever relieved, however the others fail.
+#[test]
+fn two_of_three_owners_that_have_lost_a_store_without_their_logs_lose_their_partitions() {
+    const STORES: usize = 10;
+    story(|world| async move {
+        *world.store.stripes.lock() = Some(STORES);
+        let (cluster, tree) = scene_with(&world, [3, 1, 1], Settings::for_memory(1 << 30)).await;
+        tree.grow_to(12).await;
+        tree.describe("query-0").await.unwrap();
+        wait(5.0).await;
+        let mut pens = join_all([(); 12].map(|()| Pen::start(&tree, 1))).await;
+        let create = |number| Tree::create(&cluster, format!("new-{number}").leak(), 1);
+        let new_trees = join_all((0..40).map(create)).await;
+        let new_pens = join_all(new_trees.iter().map(|tree| Pen::open(tree, "query-0"))).await;
+
+        let firsts = world.commits().into_iter().map(|slot| stripe_of(&slot.into(), STORES));
+        let of_logs = firsts.flat_map(|first| (0..3).map(move |copy| (first + copy) % STORES)).collect_vec();
+        let store = (0..STORES).find(|store| !of_logs.contains(store)).unwrap();
+        let cut = world.store.trap_all(Mishap::Error, move |request| {
+            (request.is_from("ingest-1") || request.is_from("ingest-2"))
+                && stripe_of(&request.key, STORES) == store
+        });
+        let began = Instant::now();
+        let keep_writing = async |pen: &mut Pen| {
+            loop {
+                pen.write(1).await;
+                wait(0.5).await;
+            }
+        };
+        let write_once = async |mut pen: Pen| {
+            let ids = pen.number(1);
+            while pen.tree.append("query-0", ids.clone()).await.is_err() {
+                assert!(began.elapsed().as_secs() < 80, "an append fails after {:?}", began.elapsed());
+                wait(1.0).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = join_all(new_pens.into_iter().map(write_once)) => {}
+            _ = join_all(pens.iter_mut().map(keep_writing)) => {}
+        }
+        assert!(cut.catches() > 0);
     });
 }
 
