@@ -162,6 +162,17 @@ fn an_owner_whose_probes_fail_and_whose_commits_are_slow_releases_its_partitions
 /// Only a third of the owners is ever relieved, however the others fail.
 #[test]
 fn two_of_three_owners_that_have_lost_a_store_without_their_logs_lose_their_partitions() {
+    lose_a_store_without_logs(80);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "an append fails after")]
+fn appends_resume_within_30_s_if_two_of_three_owners_have_lost_a_store() {
+    lose_a_store_without_logs(30);
+}
+
+fn lose_a_store_without_logs(seconds: u64) {
     const STORES: usize = 10;
     story(|world| async move {
         *world.store.stripes.lock() = Some(STORES);
@@ -191,7 +202,7 @@ fn two_of_three_owners_that_have_lost_a_store_without_their_logs_lose_their_part
         let write_once = async |mut pen: Pen| {
             let ids = pen.number(1);
             while pen.tree.append("query-0", ids.clone()).await.is_err() {
-                assert!(began.elapsed().as_secs() < 80, "an append fails after {:?}", began.elapsed());
+                assert!(began.elapsed().as_secs() < seconds, "an append fails after {:?}", began.elapsed());
                 wait(1.0).await;
             }
         };
