@@ -124,6 +124,62 @@ The generator used 394 to 428 CPU seconds for 6,341 to 6,691 queries, which is 6
 | with the cache, which the first fills | 0.63, 0.12, 0.14, 0.15 | 0.63, 0.12, 0.15, 0.15 | 0.64, 0.13, **0.16**, 0.15 |
 | the import, s; its CPU | 8.44; 21.4 | 8.71; 21.5 | 8.03; 22.9 |
 
+## Against ClickHouse and LMDB
+
+    journal/peers/run PEERS related
+
+At 0b955b70, which has the engine of fdb3a1b5, with SQL. Three rounds were planned, and time allowed two. Each cell is a burst's p99 in seconds, and every answer was checked.
+Earlier comparisons had no unrelated tree, and turned the client's cache off in its place. This one has 200 interleaved lineages. The burst that warms the servers asks for other nodes of the same lineages.
+
+| | stolen, s | ClickHouse, 12 and 200 connections | LMDB, 12 and 200 | one process, 12 threads | 200 threads | 12 processes |
+|---|---|---|---|---|---|---|
+| related, faults | 23 | 4.16, 6.07 | 4.38, 4.18 | 0.75 | 0.85 | 0.43 |
+| | 18 | 3.42, 4.36 | 3.38, 3.80 | 0.66 | 0.73 | 0.39 |
+| related, all | 23 | 20.9 | 4.68 | 0.91 | 1.02 | 0.63 |
+| | 18 | 16.5 | 3.71 | 0.82 | 1.43 | 0.71 |
+| unrelated, faults | 1 | 2.66, 2.86 | 1.24, 1.37 | 1.18 | 1.11 | 0.76 |
+| | 97 | 4.93, 3.48 | 1.31, 1.52 | 1.63 | 1.74 | 0.94 |
+| unrelated, all | 1 | 11.1 | 1.44 | 2.50 | 2.44 | 1.15 |
+| | 97 | 18.4 | 1.53 | 2.58 | 2.72 | 1.50 |
+
+One process is as fast as [in 0.8.0](figures-before-0.10.0.md#through-python-against-other-systems). **Twelve processes are slower:** they had 0.20 and 0.41 s then, against peers that were about as fast.
+They now share a cache on disk, in which one fetches and writes the trunk while the others wait. That is my guess at the cause, and no run without that cache tested it.
+
+## SQL
+
+The build is the same. Each cell has three runs of `sql.py`, and each run is a median of five, in ms.
+
+| | Rootline | DuckDB | varied: Rootline | DuckDB |
+|---|---|---|---|---|
+| a text | 35, 40, 41 | 5, 5, 4 | 55, 64, 62 | 31, 37, 29 |
+| a JSON field | 65, 74, 68 | 10, 14, 12 | 91, 94, 99 | 32, 29, 36 |
+| along paths | 91, 104, 94 | 109, 126, 106 | 98, 97, 100 | 96, 119, 99 |
+| `SELECT 1` | 12, 17, 13 | | 13, 14, 13 | |
+
+`scans.py` ran on 421 million nodes without keys, with seed 6113. Their load took 74 s, and the levels 13 s more. They were 20 GB, and 40 with the garbage. I had chosen the size for fear of the garbage, from a small load that wrote 126 bytes a node. This one wrote 94, so a billion might just have fitted in memory.
+The writers added 150,000 nodes a second. Each cell has a first and a second time in seconds, and the first follows a restart. This build is from before scans were given a higher priority on a node that serves no paths.
+
+| six nodes of 4 cores | run 1 | run 2 | run 3 |
+|---|---|---|---|
+| stolen, s | 14 | 8 | 205 |
+| the window | 23.6, 24.5 | 26.6, 26.5 | 52.6, 49.2 |
+| its nodes a CPU second | 3.6M | 3.6M | 2.4M |
+| `preceded_by` with `within` | 74.3, 72.2 | 75.7, 76.6 | cut off by the script's limit of 240 s |
+| its nodes a CPU second | 0.3M | 0.4M | |
+| a search of 3M crashes | 1.70, 1.90 | 1.49, 1.47 | |
+
+| | run 1 | run 2 |
+|---|---|---|
+| stolen, s | **1,083** | 8 |
+| a text in all bodies, one node | 28.9, 60.5 | 52.2, 53.4 |
+| four nodes | 25.6, 26.2 | 22.6, 21.7 |
+| nodes a CPU second, on one and four | 2.7M, 2.3M | 2.5M, 2.7M |
+| the main job on four nodes: median and p99 in ms, queries/s | 79, 296, 2,019 | 48, 264, 2,620 |
+| beside one window | 83, 375, 1,822 | 40, 239, 2,516 |
+
+The ratio of 2.4 is the second run's. That main job has no keys and a tenth of the appends, and is measured for 12 s. The window took longer than that, so its last stages probably fell outside the measurement.
+The third run's window was checked against nothing but its own repetition, since the call that checks it was cut off.
+
 ## Not measured
 
 - The lag over 12 minutes, and the monthly bill of appends and compaction alone.
