@@ -232,6 +232,8 @@ async fn a_query_past_its_memory_is_refused_whatever_takes_it_and_the_node_goes_
             "SELECT {} FROM nodes",
             nested("depth", 20, |inner| format!("nullif(coalesce({inner}, 1), 2)"))
         ),
+        // Arrow asks for these 300 MB at once, and panics where other code aborts.
+        format!("SELECT concat('{}', depth) FROM nodes", "x".repeat(100_000)),
     ] {
         let reply = sql(&http, &text).await;
         reply.refused(413, "too_large");

@@ -25,11 +25,17 @@ use crate::{Error, Limits, query, render};
 
 /// The rest is for what DataFusion does not count, such as batches that are passing through.
 const COUNTED_PERCENT: u64 = 85;
+/// Where Rust would abort, Arrow returns an error or panics. Only these words tell that from any other.
+const ARROW_HAS_NO_MEMORY: &str = "failed to allocate memory for layout";
 
 /// Answers the query that comes on standard input.
 pub fn serve_parent() -> io::Result<()> {
     // A panic reaches the caller as an error, and nobody reads standard error until the process has ended.
-    std::panic::set_hook(Box::new(|_| {}));
+    std::panic::set_hook(Box::new(|panic| {
+        if panic.payload_as_str().is_some_and(|words| words.contains(ARROW_HAS_NO_MEMORY)) {
+            std::alloc::handle_alloc_error(std::alloc::Layout::new::<u8>());
+        }
+    }));
     close_inherited_files()?;
     let start: Start = receive(&mut stdin().lock())?;
     let evaluation = thread::Builder::new().stack_size(2 * STACK_BYTES).spawn(|| evaluate(start))?;
@@ -59,6 +65,7 @@ fn evaluate(Start { task, memory, threads, niceness }: Start) -> io::Result<()> 
     let ending = match outcome {
         Ok(()) => Ending::Whole,
         Err(Error::Memory { .. }) => Ending::OutOfMemory,
+        Err(error) if error.to_string().contains(ARROW_HAS_NO_MEMORY) => Ending::OutOfMemory,
         Err(error) => Ending::Failed(Code::BadRequest.error(error.to_string())),
     };
     parent.send(&Request::End(ending));
