@@ -441,3 +441,25 @@ fn a_lost_manifest_whose_epochs_are_in_doubt_hides_none_and_ends_no_node() {
         });
     }
 }
+
+/// A known issue: only a closed manifest allows a delete, and the collector takes a refusal for an empty folder.
+#[test]
+#[should_panic(expected = "a dropped tree's files stay")]
+fn a_dropped_tree_is_emptied_although_its_closed_manifest_is_lost() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+        Pen::start(&tree, 5).await;
+        fall_silent(&cluster).await;
+        *cluster.excuses_corrupt.lock() = true;
+        let folder = world.stored(Object::Manifest).remove(0).replace("/manifest", "");
+        let listing = hold(&world, "compact-0", move |request| {
+            request.verb == Verb::List && request.key.as_ref() == folder
+        });
+        tree.drop_tree().await;
+        listing.sprung().await;
+        lose_the_manifest(&world);
+        listing.release();
+        fall_silent(&cluster).await;
+        assert_eq!(world.stored(Object::Data), [""; 0], "a dropped tree's files stay");
+    });
+}
