@@ -189,6 +189,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [100,000 new seeds on 0.7.0](seeds-of-0.7.0.md)
 - [New seeds on 0.8.0](seeds-of-0.8.0.md)
 - [New seeds on 0.9.0](seeds-of-0.9.0.md)
+- [New seeds on 0.10.0](seeds-of-0.10.0.md)
 - [Where the documents disagreed](disagreements.md)
 - [The stand-in store: layout on disk, threads and HTTP version](standin-store.md)
 - [The benchmark's trees and its checker](benchmark-design.md)
@@ -228,7 +229,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A node is known by its birth](births.md)
 - [Checking the fixes of 0.10.0](checks-of-0.10.0.md)
 - [Stalls, moves and bad listings on real processes](stalls-on-processes.md)
-- [Four simulations that the changes of 0.10.0 shifted](seeds-of-0.10.0.md)
+- [Four simulations that the changes of 0.10.0 shifted](shifted-simulations.md)
 - [The Python client under gevent](python-under-gevent.md)
 - [The Python client at C's `exit`](python-at-the-exit-of-c.md)
 - [A test for each guard, and tests that failed by chance](tests-for-guards.md)

@@ -1,58 +1,65 @@
-# Four simulations that the changes of 0.10.0 shifted
+# New seeds on 0.10.0
 
-The longer check at start-up shifts every seed, and four tests then failed. Each was traced. None lost a node or gave a wrong answer,
-and no cause was new. Two causes were in the engine, and two in the tests. No limit or seed was changed.
+The levels, the placement and the finding of parents had all been replaced since the last sweep. **No seed showed a loss or a wrong answer of the engine.**
+Two causes were fixed, and four new ones are in the known issues.
 
-## Seed 6001014: each lookup found the same damage again
+A seed took about 0.6 s of CPU. The 32 cores were shared with builds, at a load of 45 to 120. Every run was `sweep --mixed`, except the third, which had only the family that loses objects.
 
-The levels' manifest rotted at 11 s, and was not repaired. A search under a node then took 39 s or more, and a reply counts as lost after 30 s.
-A damaged record never counted as read. So each lookup of a span waited for the ten reads that tell damage from a garbled reply, about a second.
-One search did that 43 times, with 435 reads of the manifest.
+| engine | first seed | seeds | failed |
+|---|---|---|---|
+| fdb3a1b5 | 1,000,000,000 | over 7,000 | 5 |
+| 639c5338 | 1,100,000,000 | over 3,000 | 2 |
+| with the fix for a rebuilt manifest | 2,001,200,000,000 | 3,000 | 1 |
+| d1eec557 | 1,300,000,000 | over 4,000 | 1 |
+| **09a9bebf, the final engine** | 1,400,000,000 | over 14,000 | 3 |
 
-A finding of damage now stands for as long as a sound version would, and is renewed in the background in the same way.
-Only queries rely on it, and they read the blocks instead. Builders and `verify` still read afresh.
-The price is that a node may read blocks for three seconds after a repair.
+The runs marked "over" were stopped for a newer build, and the sweep prints its count only every 1,000 seeds.
 
-Excusing slow replies while the levels are damaged was the other option. It would have hidden a cost that users pay.
+## The failures
 
-## A thousand small trees: 77,438 requests, where 77,000 are allowed
+| seed | what it was | outcome |
+|---|---|---|
+| 2751000004477 | [A stop that the coordinator never heard of](#a-stop-that-the-coordinator-never-heard-of) | fixed |
+| 2001100000309 | [A slow follower of a rebuilt manifest](bugs/slow-follower-of-a-rebuilt-manifest-stops.md) exited | fixed |
+| 2751400003517 | A dropped tree's manifest was lost just after its collector had closed it. Each delete needs that manifest, and the collector took the refusals for an empty folder. One file stayed | a known issue, with a story |
+| 2001200000425 | A manifest was lost twice in three seconds. A slow repair of the first loss landed after the second, so the manifest had gone back, and its owner exited | added to the known issue of a late write in a manifest's place |
+| 2501400012625 | A manifest was lost again while a node was still repairing its first loss. The node took it for written, found none, and exited | a known issue, with a story |
+| 1501400008943 | `bugs` was refused for ever on nodes of 1 MiB. A question whose answer finds no room starts again with memory set aside. But the table of bugs is made in a shared task, outside that loop | a known issue, with a story |
+| 2751000005437, 2751000007116 | An idle tree's levels lost their manifest, and were not built again. In the second seed that showed as two files too many | a known issue |
+| 1751000006307, 1001100001012 | Appends of large events waited over 90 s in a surge, on links of 20 kB/s | known issues |
+| 3751000003319 | A slow collector had checked the store just before a rollback, and sent a delete just after it. That took a file of a pruned tree's older copy | the stated limit of a delete that is on its way. The checker excuses only deletes that were sent before the rollback |
+| 3001300002100 | The checker reports a wrong answer: a node with no parent. Its writer had sent a saved batch again with that parent taken out, to see it refused. The store went back and lost the original, so the altered batch was rightly saved | the checker's, as in 0.9.0 |
 
-The first guess was a regression from the checked listings. But the counts of listings were the same, and the excess was in reads of manifests,
-which vary with the timing. The story runs only seed 0.
+The checker was not changed. Each of its two errors shows in about one of 30,000 seeds. To excuse them would loosen its checks of deletes and of answers after a rollback.
 
-| seed | 0 | 1 | 2 | 3 | 4 | 5 | 6 | mean |
-|---|---|---|---|---|---|---|---|---|
-| 0.9.0 | 75,993 | 76,033 | 76,531 | 75,454 | 74,913 | 76,062 | 76,543 | 75,933 |
-| before the fix | 77,438 | 76,104 | 76,554 | 77,572 | 75,976 | 75,890 | 74,858 | 76,342 |
+### A stop that the coordinator never heard of
 
-The means differ by less than the seeds do. So the bound lay within the noise, and the engine had to get cheaper.
+A node that stops for a lost write tells all members once, so that the cluster's uptime ends and policies are held. Only the coordinator can begin the next uptime.
+Here the link to the coordinator was cut, and a keeper did hear. It then refused its policy for ever, although the policy did not show as held. A keeper that had not heard would have carried it out.
 
-After each listing, the search for orphans read the root again. Only a deletion needs that. If the root at hand keeps every listed file,
-the search now ends there. That saves a read for each small partition, and seed 0 takes 75,793 requests.
+A member that has heard of a stop now tells the coordinator at each beat, until the uptime changes. Having the stopped node try again would not do, since it exits.
 
-One more saving was not tried. A builder that takes runs without a job drops the result of its swap, and reads two manifests again.
-Going on from that result would leave the gauge of its lag stale.
+### Why the dropped tree's file was left
 
-## Seed 2250000000005: the checker did not know one rule
+The fix is probably to fail the collection when the gate refuses a file, so that it starts again and closes a new manifest. That was not tried, because the engine was final by then.
 
-A query node lost its witness at 1 s, and the record of its birth at 6.5 s. It stopped, and the checker called that a false alarm.
-But this is the rule in `store/witness.rs`: a store that is being emptied loses those objects one after the other, so a node that has seen two go stops.
-The checker knew the rule only for the witness and the roster.
+## The untraced seeds of 0.9.0
 
-It now also allows the stop of the one node that has lost both its witness and its birth, if the message names that witness.
-The loss of either alone must still stop nobody. Making the node forget the first loss would have traded a protection for a passing test.
+A build of c2cc578e still fails these in the same way, although two are from earlier builds. A breakpoint on `Store::has_lost` named the caller of each exit at once, where reading the traces had not.
 
-## A reader and a refilled slot: the story's trap had a gap
+| seed | cause |
+|---|---|
+| 2750720019596, 2000740007789, 2500740023177 | All three exit in `adopt_rebuilt`, like the slow follower above. With no grace for collection, a few seconds are slow enough. This was the commonest exit, so it was fixed, although a real node needs a pause of 15 minutes for it |
+| 2500740018377 | A node lost its witness and then its birth, and stopped as designed. The checker [has since learned that rule](shifted-simulations.md#seed-2250000000005-the-checker-did-not-know-one-rule) |
+| 3000740000661 | The older copy lacked one key of the record of acknowledgements, whose first write kept failing. A late slot then landed far behind the gap, under the third key alone. A query does not list that key, and rightly served the copy. The log's fence met the slot, and an incomplete record cannot show that the gap was never acknowledged. So `recover` reported a loss, which was real. It is now among the limits |
+| 3250740001158, 1000740007976 | With no cache, files of 1 kB and a store of 150 ms, a question across the tree took 31 to 34 s on each try. A reply counts as lost after 30 s. It is of the family of many tiny files |
+| 1000730016620 | The known issue of a small node on a very slow link, which refuses one large batch |
+| 2500700007821 | It passes on this build, and is in `failed-seeds.txt` under the lost manifests. It was not run on its own build |
 
-The story freezes an owner, and wakes it with its reads of the roster refused, so that it writes on as if it were the owner.
-With seed 2, a read of the roster was on its way at the freeze. A request's fate is drawn when it is sent, so that read passed the later trap.
-The owner learned of its suspension, and rightly passed its appends to its rival, which the story keeps frozen. So the story never reached its subject.
+## Seeds that failed while 0.10.0 was built
 
-The set-up now refuses the owner's reads of the roster for 0.1 s before the freeze, so that none is on its way. The assertions are the same.
-
-## A fifth: an expected failure that passed by chance
-
-`a_repair_makes_a_lost_merge_of_runs_again` is a known issue, and ran only seed 0. There the repair did make the file again, from its slots.
-With six other seeds it could not. The first guess was that those had lost their slots to collection. That was wrong: the story's grace keeps them in every seed.
-The seeds differ in their random events, which probably decide whether the slots give the same bytes as the merge of runs.
-The story now runs eight seeds, with seed 0 among them, and all must be repaired before the issue counts as fixed.
+| seed | cause |
+|---|---|
+| 2125000000005 | Run again on 026e20c4. A partition's file was lost while jobs of the levels read it, and rows were missing from the spine afterwards. That is the top that [never got its row](cells-by-default.md), which 93297fa3 fixed |
+| 500000000002 | Not run on the build that failed it, which had an uncommitted change. It had a surge on links of 20 kB/s, like the two seeds above |
+| 3750900025799 | **Not traced,** since the build that failed it was not recorded. It passes on d1eec557. [The suspected cause](cells-by-default.md) is fixed, and no new seed had a pruning that did not end |

@@ -27,3 +27,5 @@ Every run was `sweep --mixed`. The final engine has one fix more than the last o
 | 2500700007821, 1000730016620, 3250740001158, 1000740007976 | Not traced to a cause. All but the first are calls that took over 90 s |
 
 Each run began with new numbers, since a change to the engine changes what a seed does. So a failing seed shows its bug only on the build that found it.
+
+The untraced seeds [were traced for 0.10.0](seeds-of-0.10.0.md#the-untraced-seeds-of-090).

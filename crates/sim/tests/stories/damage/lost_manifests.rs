@@ -463,3 +463,26 @@ fn a_dropped_tree_is_emptied_although_its_closed_manifest_is_lost() {
         assert_eq!(world.stored(Object::Data), [""; 0], "a dropped tree's files stay");
     });
 }
+
+/// A known issue: it takes the manifest for written, so its absence then looks like an older copy of the store.
+#[test]
+#[should_panic(expected = "has lost a write")]
+fn a_manifest_that_is_lost_again_during_its_repair_stops_nobody() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 0]).await;
+        Pen::start(&tree, 5).await;
+        tree.describe("query-0").await.unwrap();
+        cluster.kill("ingest-0");
+        *cluster.excuses_corrupt.lock() = true;
+        let repair = world.store.trap_next(Mishap::SlowReply, |request| request.writes(Object::Manifest));
+        lose_the_manifest(&world);
+        let lose_again = async {
+            repair.sprung().await;
+            wait(0.015).await;
+            lose_the_manifest(&world);
+            repair.release();
+        };
+        let _right_or_corrupt = tokio::join!(biased; tree.describe("query-0"), lose_again);
+        wait(5.0).await;
+    });
+}

@@ -320,3 +320,20 @@ fn marks_survive_the_loss_of_either_copy_of_their_project() {
         }
     });
 }
+
+/// A known issue: the table is made by a shared task, which cannot start again with memory set aside as a question does.
+#[test]
+#[should_panic(expected = "no room for more large answers")]
+fn a_node_with_very_little_memory_makes_a_large_table() {
+    stories(0..1, |world| async move {
+        let settings = Settings { bug_table_nodes: 1, memory_bytes: 1 << 20, ..Settings::tiny() };
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
+        let mut pen = Pen::open(&tree, "query-0").await;
+        for _ in 0..200 {
+            let word = |_| String::from_iter((0..9).map(|_| world.dice.roll('g'..='z')));
+            crash(&mut pen, 1, &Vec::from_iter((0..200).map(word)).join(" ")).await;
+        }
+        fall_silent(&cluster).await;
+        against(&tree, None).await;
+    });
+}
