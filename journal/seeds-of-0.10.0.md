@@ -11,9 +11,12 @@ A seed took about 0.6 s of CPU. The 32 cores were shared with builds, at a load 
 | 639c5338 | 1,100,000,000 | over 3,000 | 2 |
 | with the fix for a rebuilt manifest | 2,001,200,000,000 | 3,000 | 1 |
 | d1eec557 | 1,300,000,000 | over 4,000 | 1 |
-| **09a9bebf, the final engine** | 1,400,000,000 | over 14,000 | 3 |
+| **09a9bebf** | 1,400,000,000 | **over 20,600** | 4 |
 
-The runs marked "over" were stopped for a newer build, and the sweep prints its count only every 1,000 seeds.
+The runs marked "over" were stopped early, and the sweep prints its count only every 1,000 seeds.
+The last was three runs side by side: 9,600 seeds from that number, 6,000 from 1,400,009,600, and 5,000 from 1,400,020,000. Its failures are the seeds with 14000 in their middle.
+
+09a9bebf was meant to be the final engine. Two small changes came later, and no new seed has run on them: 16625718 in the failure detector, and 4a231ca5 in the reader of the levels.
 
 ## The failures
 
@@ -27,10 +30,11 @@ The runs marked "over" were stopped for a newer build, and the sweep prints its 
 | 1501400008943 | `bugs` was refused for ever on nodes of 1 MiB. A question whose answer finds no room starts again with memory set aside. But the table of bugs is made in a shared task, outside that loop | a known issue, with a story |
 | 2751000005437, 2751000007116 | An idle tree's levels lost their manifest, and were not built again. In the second seed that showed as two files too many | a known issue |
 | 1751000006307, 1001100001012 | Appends of large events waited over 90 s in a surge, on links of 20 kB/s | known issues |
+| 1001400024374 | One compact node did 175 merge jobs of 2 kB in turn, on a store of 150 ms. They ended 84 s after the last append, and its witness was still written when the checker's 90 s ran out | of the known family of many tiny files |
 | 3751000003319 | A slow collector had checked the store just before a rollback, and sent a delete just after it. That took a file of a pruned tree's older copy | the stated limit of a delete that is on its way. The checker excuses only deletes that were sent before the rollback |
 | 3001300002100 | The checker reports a wrong answer: a node with no parent. Its writer had sent a saved batch again with that parent taken out, to see it refused. The store went back and lost the original, so the altered batch was rightly saved | the checker's, as in 0.9.0 |
 
-The checker was not changed. Each of its two errors shows in about one of 30,000 seeds. To excuse them would loosen its checks of deletes and of answers after a rollback.
+The checker was not changed. Each of its two errors showed once in these runs. To excuse them would loosen its checks of deletes and of answers after a rollback.
 
 ### A stop that the coordinator never heard of
 
@@ -45,7 +49,7 @@ The fix is probably to fail the collection when the gate refuses a file, so that
 
 ## The untraced seeds of 0.9.0
 
-A build of c2cc578e still fails these in the same way, although two are from earlier builds. A breakpoint on `Store::has_lost` named the caller of each exit at once, where reading the traces had not.
+A build of c2cc578e still fails these in the same way except the last, although two are from earlier builds. A breakpoint on `Store::has_lost` named the caller of each exit at once, where reading the traces had not.
 
 | seed | cause |
 |---|---|
