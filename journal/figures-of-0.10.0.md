@@ -5,6 +5,8 @@
 Most targets are missed. A cold burst reads half as often, and in `relay` it is a third to a half shorter. The warm p99 of `search` cannot be told from that of 0.9.0.
 Three things are worse: `search` answers 6% fewer queries a second, `old-forks` 14 to 19% fewer, and in the quieter pair of runs `relay` took fewer appends. **No answer was wrong.**
 
+That summary is of the first runs. [Those of the final engine](#the-final-engine) came later, and are no better. [The last section](#what-stands-in-the-way) goes through the missed targets.
+
 ## Method
 
 The machine is a virtual one with 32 AMD EPYC cores, and ran nothing else. *Stolen* is how long its cores waited for their host during a run.
@@ -180,8 +182,69 @@ The writers added 150,000 nodes a second. Each cell has a first and a second tim
 The ratio of 2.4 is the second run's. That main job has no keys and a tenth of the appends, and is measured for 12 s. The window took longer than that, so its last stages probably fell outside the measurement.
 The third run's window was checked against nothing but its own repetition, since the call that checks it was cut off.
 
+## The final engine
+
+This is 09a9bebf against f67a216a, with seed 8209 and the command of [the first comparison](#against-090). `relay` was measured for 15 s too. Small fixes came after it, one of which frees a decoded page's frame.
+
+**The host was busy from the end of the sixth run until the last three.** Stolen time understates that, since the same work also took three times the CPU time. The rows are in the order of the runs.
+
+| | stolen | M/s | ack median, p99 | warm median, p99 | queries/s | CPU ms | cold p99 | cold reads | ack p99 in the burst | worst lag |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `search`, 0.9.0 | 6 | 1.5 | 0.23, 0.37 | 0.21, 0.47 | 866 | 9.7 | 0.54 | 28 | 0.35 | 11 |
+| 0.10.0 | 1 | 1.5 | 0.22, 0.37 | 0.22, 0.38 | 858 | 9.6 | 0.62 | 12 | 0.96 | 15 |
+| 0.9.0 | 2 | 1.5 | 0.23, 0.38 | 0.20, 0.34 | 973 | 9.3 | 0.54 | 27 | 0.67 | 11 |
+| 0.10.0 | 5 | 1.4 | 0.26, 1.85 | 0.22, 0.40 | 864 | 9.6 | 0.63 | 10 | 0.93 | 13 |
+| 0.9.0 | 11 | 1.5 | 0.24, 0.79 | 0.27, 0.49 | 692 | 12 | 0.58 | 27 | 0.36 | 11 |
+| 0.10.0 | 130 | 1.3 | 0.39, 2.38 | 0.25, 0.53 | 756 | 11 | 2.71 | 11 | 5.67 | 14 |
+| `relay`, 0.9.0 | 566 | 0.35 | 10.1, 15.8 | 1.15, 5.83 | 155 | 40 | 4.41 | 69 | 7.60 | 17 |
+| 0.10.0 | 407 | 0.43 | 9.3, 14.8 | 2.12, 6.09 | 99 | 53 | 4.75 | 53 | 9.35 | 22 |
+| 0.9.0 | 490 | 0.37 | 9.8, 16.1 | 1.29, 5.58 | 140 | 41 | 3.93 | 73 | 7.39 | 20 |
+| 0.10.0 | 349 | 0.53 | 9.0, 13.6 | 1.23, 2.03 | 165 | 33 | 4.49 | 38 | 7.00 | 16 |
+| 0.9.0 | 156 | 0.83 | 5.5, 9.0 | 0.98, 2.42 | 195 | 32 | 4.17 | 74 | 5.56 | 10 |
+| 0.10.0 | 106 | 0.85 | 6.1, 9.2 | 1.06, 2.58 | 174 | 35 | 3.73 | 46 | 5.08 | 20 |
+| `islands`, 0.10.0 | 198 for both | 0.99 | 5.5, 8.0 | 1.15, 2.71 | 163 | 40 | 7.38 | 76 | 4.68 | 15 |
+| `hubs` | | 1.0 | 6.5, 8.1 | 1.35, 2.01 | 145 | 36 | 1.72 | 11 | 0.63 | 16 |
+| `slow` | 0 | 1.5 | 0.24, 1.01 | 0.16, 0.27 | 1,178 | 7.3 | 0.53 | 11 | 0.70 | 13 |
+| `shuffle` | 0 | 1.4 | 0.28, 1.77 | 0.25, 0.47 | 773 | 10 | 0.84 | 42 | 1.72 | 10 |
+
+- The pairs of `relay` show nothing but that both releases are slow on such a host. `slow` and `shuffle` are far better than [before](#other-shapes), but those runs were longer and on another host.
+- **The stalls of acknowledgements may be a regression.** With the first comparison, three of six runs of `search` had a p99 over 1.7 s, and none of 0.9.0's six had over 0.8. One of the three lost only 5 s to the host. 0.9.0 had such a run in `old-forks`, though, and the generators differ. To run one benchmark against both programs, with `--program`, would tell the engine from the generator.
+- The cold p99 in `search` was under 0.9.0's range in the first comparison, and over it in this one. So no gain can be claimed.
+
+Writers alone, with three compact nodes that were each held to four cores, and all else on the other twenty. Each row is one run of `journal/compare-levels` with `--phases ingest --compact 3`. Twelve minutes of nodes would not have fitted on the machine.
+
+| | seconds | stolen | M/s | ack median, p99 | lag by quarter | levels, µs | cores of ingest, compact | $ an hour |
+|---|---|---|---|---|---|---|---|---|
+| `search` | 170 | 664 | 1.14 | 19, 42 | 18, 20, 19, 23 | 2.0 | 9.2, 3.3 | 6.2 |
+| `relay` | 110 | 0 | 1.50 | 0.18, 0.36 | 13, 12, 13, 13 | 2.0 | 8.3, 3.6 | 9.5 |
+
+Three more measurements shared a run on the busy host, with 32 s stolen:
+
+- The agent took 306,000, 241,000 and 292,000 nodes a second, with `PIN=3` and 16 workers.
+- Rare kinds without keys, in the compact format, had a median of 49 ms and a p99 of 370, at 2,317 a second and 2.3 ms of CPU. [0.8.0](figures-before-0.10.0.md#rare-kinds-without-keys) had 13,000 a second on a quiet host.
+- Single cold paths in that tree took 0.51 to 0.60 s and **12 or 13 rounds** on a node that had just started, and 0.43 to 0.48 s and 11 rounds on a running one. The old levels took 4 or 5, and 1 or 2.
+
 ## Not measured
 
-- The lag over 12 minutes, and the monthly bill of appends and compaction alone.
+- A quiet comparison of `relay` on the final engine, and its `old-forks`, `beam`, `late`, `best` and `comb`.
 - `old-forks` with parents that outgrow memory.
-- `hubs` and `islands`, clients that hold nothing over a link, Python against other systems, and backups.
+- A fresh leaf by itself, `causes`, pruning and backups.
+- SQL on a billion nodes.
+
+## What stands in the way
+
+| missed target | what stands in the way | how well that is known |
+|---|---|---|
+| warm p99 of 0.3 s, and 7 ms of CPU | The query nodes and the generator fill the cores. Both together need a third less work | [profiled](cells-against-spans.md#the-roofline) |
+| cold p99 of 0.5 and 0.8 s | Seven to nine rounds, and the first byte at 0.4 s. Interleaved shapes also read over 1 GB | counted |
+| acknowledgements in 0.12 and 0.25 s | A commit takes two round trips to the store, after a wait for its slot | timed by stage |
+| their stalls of 2 s | Slow writes of slots | not traced |
+| the rate in `relay`, `beam` and `shuffle` | Each batch waits for another's acknowledgement, which queriers on the same cores slow down. Without them `relay` holds the rate | one run |
+| $4,000 a month | The log's requests. In `relay`, serving makes 1,506 of the 1,697 requests for a million nodes | counted |
+| 10 Gbit/s within 15% | It is at 12 to 17%. Two nodes share the link, and neither knows the other's oldest reply | [reasoned](a-full-link.md) |
+| new clients in 0.3 s | The link needs 0.4 s for their bytes. Each client also takes about 60 ms of CPU, so 200 need 0.4 s of all 32 cores. Neither explains 1.5 s | counted, not profiled |
+| one Python process, 3 and 10 times | One process takes up to twice as long as twelve. Even those take 0.8 to 1.5 s for unrelated paths, where 3 times would be under 0.5 s | not profiled |
+| an import of 2M nodes/s | It keeps under three cores busy, and needs 14 | [profiled](import-on-many-cores.md) |
+| SQL against DuckDB | Starting a process takes 13 ms, which is over the first target by itself | the rest is not profiled |
+| a scan of 8M nodes/s a core, and 3.5 times on four nodes | The tree outgrows the caches, so it comes from one stand-in store. Four nodes kept under half of their cores busy | a guess, from CPU times |
+| the window in 10 s | It keeps five of 24 cores busy. The window itself runs on one node | a guess, from CPU times |
