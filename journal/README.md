@@ -184,6 +184,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Changed tests, and whether they are as strict](changed-tests.md)
 - [Second readings of 0.9.0](second-readings-of-0.9.0.md)
 - [Second readings of 0.10.0](second-readings-of-0.10.0.md)
+- [The last check of 0.10.0](promises-of-0.10.0.md)
 - [Loosened tests, made strict again](restored-tests.md)
 - [Tests that failed now and then](chance-failures.md)
 - [100,000 new seeds on 0.7.0](seeds-of-0.7.0.md)

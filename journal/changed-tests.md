@@ -833,5 +833,5 @@ one of six other rounds of seeds failed the bound for each hundred depths, by 0.
 It has since been [fixed](bugs/very-many-kinds.md#again-with-cells), and the mark is gone. Stricter: the clients ask once while no compact node runs, and again once the levels are built. The limit is the same.
 
 `an_owner_that_was_relieved_gets_only_as_much_back_…` was only a patch, and landed with **another fault.** Its phases and assertions are the same. The patch held an owner's slots and let them all go every 0.4 s. That left a quarter of its
-first copies under about 70 ms, so by the documented rule the owner often kept up. Each slot is now held for about 0.18 s, or 1 s where the patch had rounds of 1 s. It fails with no wait between steps, and with one of 4 s. Nobody else has checked it.
+first copies under about 70 ms, so by the documented rule the owner often kept up. Each slot is now held for about 0.18 s, or 1 s where the patch had rounds of 1 s. It fails with no wait between steps, and with one of 4 s. [A second reader](second-readings-of-0.10.0.md#the-last-two-entries) has checked it.
 `load/thirty_billion_nodes` has lost its mark `Open`, and nothing else. The mark said that such a tree had been loaded only with 0.2.0. It has since been [loaded on separate machines](machines-of-0.10.0.md), with a p99 below the script's 5 s. The script itself was not run, and no suite runs it.

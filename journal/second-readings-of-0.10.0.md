@@ -209,3 +209,12 @@ Another tester, a model that had written none of them, read these against their 
 | `busy_logs`, `a_swap_that_loses_…` and `a_logs_collector_leaves_…`, restored | The easing of the first two is taken out, and the third has a story with silent writers again. They were not compared with their first versions |
 | `recovery/paused_old_node_outlives_the_upgrade` | Stricter. It lost its mark as open, and passes with the real 0.9.0 |
 | The new tests of heirs, of lagging owners and of writers that spread | They change no existing assertion. The two that draw at random fail by chance less than once in 100 million runs |
+
+## The last two entries
+
+The model that made [the last check](promises-of-0.10.0.md) read these against their diffs, up to 09a9bebf. It ran neither.
+
+| test | verdict |
+|---|---|
+| `an_owner_that_was_relieved_gets_only_as_much_back_…` | As strict in its phases and its three assertions, and it replaced no test that ran. But **it does not show the patch's case.** That had bursts of up to 0.4 s, which the rule counts as keeping up. The new fault is steady, and was chosen to fit the rule. So an owner that stalls in bursts can still get all its shares back, and nothing tests that |
+| `load/thirty_billion_nodes` | Stricter, since a miss of 5 s now fails it. Nobody has run the script on this release |
