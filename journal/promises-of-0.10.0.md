@@ -7,7 +7,7 @@ A model that wrote none of the product listed what the brief and the manual prom
 That verdict has limits:
 
 - The machine's 32 cores had a load of 15 to 115, and mostly over 60, which stretches the deadlines of `rootline chaos`.
-- No tree had over a few hundred thousand nodes. Runs of minutes miss narrow races.
+- No tree had a million nodes. Runs of minutes miss narrow races.
 - Only run 15 had later code, with the fix of SQL. No run aimed at the [known issues](../docs/reference/known-issues.md).
 
 ## What is promised
@@ -80,7 +80,7 @@ About half of the SQL calls got a retryable error, a broken connection or no rep
 | 709 | `timed-stops` | 11 | 52,723 | **failed** `takeovers` |
 | 710 | `timed-cuts` | 11 | 57,893 | **failed** `takeovers` |
 | 711 | `timed-thirds` | 11 | 52,070 | held |
-| 712 | the default, with deep trunks, large events and 256 MiB | | | not finished |
+| 712 | the default, with deep trunks, large events and 256 MiB | 30 | 25,356 | held |
 | 713 | `--overload` | 0 | 10,099 | held |
 | 714 | `basic,groups`, with six ingest nodes | 76 | 23,752 | held |
 
