@@ -140,3 +140,13 @@ A path changes writer 500 times, and not 4,000. The query nodes were restarted b
 Before that, 16 stores, 30 owners and 15 compact machines were offered 11M nodes a second for 950 million nodes, at `c25fba9f`. They took 7.5M, probably because the stores were too few.
 The levels' lag rose to 66 s, and went on rising after the load. [Rows held the merges up](rows-held-merges-up.md). With that fix a merge's median job took 6 s in place of 27, and made 300 requests for a million nodes in place of 1,700. The two runs also differ in their machines.
 No test on one machine had shown this, so two minutes of a trial saved the large load.
+
+## Four billion nodes, with SQL
+
+**The questions.** The levels' merges have changed since the large load: each begins with a survey, and may leave runs unmerged. Does the lag stay flat while a tree grows to four billion keyed nodes in a quarter of an hour?
+And SQL has never run on a large tree. How long do `bugs`, a count by kind, a search of the crashes and a window along paths take there, on 24 cores and beside appends? What does such a query do to the main job?
+One machine has neither the 450 GB nor the cores. The cluster is the large load's, scaled to a third of its rate.
+
+## Twelve minutes on nine machines
+
+**The question.** Do three 4-core machines of each role hold 1.5M keyed nodes a second for 12 minutes, with a flat lag under 15 s? [The old levels did not](separate-machines.md#every-shape-on-nine-machines), and the present ones have held that rate only for under a minute, since one machine's disk holds no more.
