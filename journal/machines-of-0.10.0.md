@@ -150,3 +150,5 @@ One machine has neither the 450 GB nor the cores. The cluster is the large load'
 ## Twelve minutes on nine machines
 
 **The question.** Do three 4-core machines of each role hold 1.5M keyed nodes a second for 12 minutes, with a flat lag under 15 s? [The old levels did not](separate-machines.md#every-shape-on-nine-machines), and the present ones have held that rate only for under a minute, since one machine's disk holds no more.
+
+**A further question,** written while `search` was falling behind with the default `--memory` of 4 GiB. The compact machines have idle cores, and run few of the levels' jobs at once. Is their memory the limit? The same machines repeat the run with 12 GiB.
