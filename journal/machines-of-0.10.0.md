@@ -147,8 +147,98 @@ No test on one machine had shown this, so two minutes of a trial saved the large
 And SQL has never run on a large tree. How long do `bugs`, a count by kind, a search of the crashes and a window along paths take there, on 24 cores and beside appends? What does such a query do to the main job?
 One machine has neither the 450 GB nor the cores. The cluster is the large load's, scaled to a third of its rate.
 
+**The lag stayed flat, and the scans agree. No window along paths gave an answer.** The build was `19b8bf31`, a release build with SQL, and every node had `--memory 8GiB`. The benchmark found no wrong answer, and no node exited by itself. The tree was not verified.
+
+| phase | took | the limit | half, 90%, last machine | typical request, slowest 1% | computing, sending, disk, stolen, waiting, in % | waiting for | why the last were last |
+|---|---|---|---|---|---|---|---|
+| [load](machines-of-0.10.0/four-load.md) of 4.11 billion nodes | 862 s, paced at 4.8M nodes/s; the levels 38 s more | 380 s on the compact machines' cores | ingest 861, 862, 864 s; compact 882, 896, 899 s | a commit 257 ms on average | ingest 12, 18, 0, 13, 58; compact 23, 21, 0, 14, 42; stores 2, 21, 1, 12, 65 | the pace | Ingest has no tail. The last compact machine lost 57% to its host |
+| [appends](machines-of-0.10.0/four-main.md) | 1.50M of 1.5M nodes/s | about 2.9M nodes/s by the cores | | 0.27 s; **0.53 s** | ingest 28, 24, 0, 15, 33 | A commit's 222 ms: 46 for its slot, 5 encoding, 92 the write, 7 earlier slots, 58 the look, 14 the record | The slowest owner lost 44% to its host |
+| queries, warm | 324 a second | 0.26 s by the links, and the same by the cores | | 0.49 s; **2.7 s** | query 14, 29, 0, 17, 40 | The first byte takes 0.12 s and two rounds. The generators had 30% idle | One machine lost 76% to its host. It served 1% of the paths, and 106 of the 146 slowest. The others' p99 was 1.3 to 2.4 s |
+| queries, cold: 200 at once | 2.3 s | 0.24 s by the links, 0.71 s by the cores | 1.7, 2.2, 2.4 s | 1.2 s; **2.2 s** | query, up to the 90%: 12, 21, 0, 13, 54 | 9 rounds, with 99 reads and 5.9 MB from the store for each path | The last machine got 29 of the paths, and most others 17 |
+
+The main job ran once, for 45 s, when the tree had 4.6 billion nodes. The deepest path that was sampled after the load had 388,600.
+
+**The lag.** By quarter of the load, its median was 28, 22, 25 and 21 s, and its worst 61 s. Those are the compact nodes' own metrics, every 3 s. The large load's median was 28 s, so the survey costs nothing that shows. The target of 15 is still missed.
+All jobs together took 2.2 µs a node, and the tree 89 bytes. Beside 1.5M nodes a second on six compact machines, the median was 20 to 22 s.
+
+**One machine was taken out by hand.** From about 140 s on, a host took 80% of one owner, and the load fell to a third. The owner was relieved of its partitions. But it stayed in the roster, so writers kept sending to it, and it took 5 to 7 s to forward their batches.
+I stopped that node at 240 s. The rate was back within 10 s, and the load made up its delay.
+
+### Questions across the tree
+
+Six query nodes had 24 cores, and writers added 1.5M nodes a second. The tree had 4.1 to 4.5 billion nodes in about 65,000 files, with 41,050 crashes and 41 to 45 million faults. [These](machines-of-0.10.0/four-questions.txt) are all the calls.
+The nodes were started afresh before `bugs`, and again before the first window. So the other first calls had some of the tree's metadata cached.
+
+| question | first, again, s | reads | where the time went |
+|---|---|---|---|
+| `bugs` | 4.1, 4.1 | 7,400 a call | One node, with 0.6 cores. It took 0.9 s in the larger tree at rest, so the unmerged logs are my guess |
+| SQL, a count by kind | 3.5, 4.4 | 5,000 a call | One node, with 0.5 cores. The same guess, since the stored totals answer the rest |
+| `counts --kinds crash` | 8.6 | 129,000 | Two reads for each file. 15 of the 24 cores were idle |
+| a search of the crashes for a text | 13.4, 15.9 | 122,000 a call | The same, with 18 idle. The second call is no faster |
+| the same in SQL | 12.4 | 135,000 | The same, with 16 idle |
+| SQL, a count and the greatest depth of all faults and crashes | 14.2 | 147,000, of 4.6 GB | The same, with 13 idle |
+| a window over all faults and crashes, 44 million rows | **refused** after 6.9 | | It needs more than the 798 MiB that the node leaves it |
+| a window over the crashes and 1 fault in 200, about 260,000 rows | **refused** after 101 | 292,000, of 16 GB | The shared scan ended after 12 s. From then on the asked node worked alone, with 0.9 cores and 1,500 reads a second |
+| a window over the crashes and 1 fault in 20,000, about 43,000 rows | **refused** after 104 | 434,000, of 11 GB | The same, with 1.6 cores and 3,200 reads a second. The writers stopped a quarter of the way in |
+
+`bugs`, `counts` and both counts in SQL agree on 41,050 crashes. The search and SQL gave the same 399 ids. The scans take 2 to 4 s for a billion nodes.
+
+**The target for a window is 10 s for a billion nodes, and it is missed.** A window holds its rows on one node, so the benchmark's 10 million faults in a billion nodes would not fit either.
+With few rows, the time goes into finding their nearest ancestors. No profile was taken of that part. By reading `nearest.rs`, the asked node first looks up the ends of every stream that has a row, and later climbs from every exit. It shares neither with the others.
+The window had a check ready, a search with `preceded_by`, which gave the same ids in a tree of a million nodes. Here there was no answer to check.
+
+**Beside the main job,** with twelve query nodes, the count of all faults and crashes took 10.2 and 12.9 s. In those 21 s the paths' p99 was 2.29 s, against 2.36 s in the run without it, and both had 324 paths a second. Those times are from the query nodes' logs.
+One slow machine set both figures, so a small cost would not show. A window was not run beside it.
+
+**What failed.** Some 30 s into that run, one store's machine stopped answering, and never came back. The stores have no replica, so appends and queries waited, and the run gave no report. That also cost a second and third run of the main job, and a window over 2,600 rows.
+
+    run.py --role bench ... -- --shard I/4 --compress --tree big --nodes 3.9G --writer-changes 500 --partitions 28 --load-rate 4.8M --phases load
+    run.py --role bench ... -- --shard I/4 --compress --tree big --phases ingest --warmup 5 --seconds 270
+    rootline sql big "SELECT id FROM events WHERE kind IN ('fault', 'crash') AND (kind = 'crash' OR body LIKE '%torn write on host 42,%')
+        QUALIFY kind = 'crash' AND depth - max(depth) FILTER (WHERE kind = 'fault') OVER path <= 10000"
+    run.py --role bench ... -- --shard I/9 --compress --tree big --phases burst-mixed,mixed --warmup 15 --seconds 45
+
+The load had 54 stores of two cores, and 14 ingest, 10 compact and 4 generator machines of four. The main job had 6 ingest, 12 query, 6 compact and 9 generator machines. With the runs below, it all took 184 core-hours.
+
 ## Twelve minutes on nine machines
 
 **The question.** Do three 4-core machines of each role hold 1.5M keyed nodes a second for 12 minutes, with a flat lag under 15 s? [The old levels did not](separate-machines.md#every-shape-on-nine-machines), and the present ones have held that rate only for under a minute, since one machine's disk holds no more.
 
 **A further question,** written while `search` was falling behind with the default `--memory` of 4 GiB. The compact machines have idle cores, and run few of the levels' jobs at once. Is their memory the limit? The same machines repeat the run with 12 GiB.
+
+**No run met both targets.** `search` held the rate with 12 GiB, and its lag was flat, but at twice the target. With 4 GiB it fell behind. `relay` took little over half of the rate. No answer was wrong. `beam` and `shuffle` were not run.
+
+    run.py --role bench ... -- --shard I/2 --compress --shape SHAPE --nodes 12M --writer-changes 200 --settle 10 --matching-keys --phases rare --seconds 720
+
+The build was `19b8bf31`, with twelve stores of two cores, and two generators of four. Lags are the compact nodes' own metrics, every 3 s.
+
+| | [`search`, 4 GiB](machines-of-0.10.0/nine-search-4.md) | [`search`, 12 GiB](machines-of-0.10.0/nine-search-12.md) | [`relay`, 4 GiB](machines-of-0.10.0/nine-relay.md) |
+|---|---|---|---|
+| nodes a second | **1.38M** | 1.50M | **0.85M** |
+| the levels' median lag by quarter, s | **22, 100, 148, 136** | **31, 27, 24, 33** | **18, 16**, 14, 15 |
+| its worst, and the worst that the benchmark saw | 166, 210 | 89, 87 | 41, 37 |
+| the log merges' median lag by quarter, s | 14, 42, 49, 22 | 11, 13, 12, 13 | 10, 9, 7, 8 |
+| acknowledgement median, p99, s | 12, 71 | 0.54, 4.6 | 123, 330 |
+| appends refused | 59,000 | 825 | 0 |
+| paths a second; median, p99 and longest, s | 258; 0.24, 5.9, 122 | 606; 0.13, 2.8, 68 | 1,287; 0.07, 0.77, 31 |
+| ingest: computing, sending, disk, stolen, waiting, in % | 29, 23, 0, 21, 27 | 39, 27, 0, 13, 21 | 36, 19, 0, 15, 30 |
+| compact | 27, 29, 0, 9, 36 | 33, 28, 0, 7, 33 | 25, 20, 0, 8, 47 |
+| query | 41, 19, 0, 32, 8 | 42, 21, 0, 27, 9 | 40, 30, 0, 12, 18 |
+| stores | 4, 35, 1, 16, 44 | 4, 34, 2, 14, 47 | 3, 31, 1, 13, 52 |
+| the least time for the 720 s, by the cores of ingest and of compact machines | 373, 401 s | 474, 433 s | 397, 324 s |
+| a commit, ms | 337 | 320 | 261 |
+| a window's median time; a merge job's median and longest, s | 10; 9.6, **155** | 9.1; 10, **136** | 3.1; 5.3, 13 |
+| bytes a node that windows read; that the log merges wrote | 100; 71 | 53; 71 | 70; 87 |
+| the levels' CPU, µs a node | 1.4 | 1.9 | 2.8 |
+| why the slowest paths were slow | One query machine lost 58% to its host, and had 97% of them | The same machine, 57% and 99%. The other two had a p99 of 1.0 s | No machine stood out |
+
+**In `search` this is worse than the old levels,** whose [last run](separate-machines.md#the-last-run) held 1.5M with default settings, a lag of 24 to 27 s and a p99 of 0.53 s. That run had other hosts, so it is no comparison of like with like. In `relay` the old levels took 1.33M, with a lag that grew to 244 s.
+
+- **Busy owners leave their log merges to the compact nodes.** That is by design, and with three owners it was nearly all of them. With 4 GiB those merges lagged by 40 to 60 s, and appends got 429.
+- **Memory is probably part of it, but two runs do not prove that.** Hosts also took more from the owners in the first. The compact machines had a third of their cores idle in both.
+- **With 4 GiB, windows read twice the bytes.** Another node takes a window over after 14 s, so many may have been done twice. But the windows were nearly as slow with 12 GiB, and this was not traced.
+- **A few merge jobs took one to two and a half minutes,** where the median is 10 s. They did so in both runs of `search`, and never in the large load, whose longest took 39 s. I did not trace them.
+- **`relay`'s writers wait for each other,** so the slowest commit sets their pace. Its rate fell from 1.03M to 0.75M by quarter, with no refusal and with idle cores in every role. So its flat lag says nothing about the full rate.
+- A few paths took 31 to 122 s, in every run. That was not traced either.
+
+The benchmark asks a query node for the lags. In `search` with 4 GiB such a call took up to three minutes, so its own median of 29 s leaves the worst stretch out. A description of the tree also took 38 s once in the large load, from an ingest node.
