@@ -237,8 +237,8 @@ The build was `19b8bf31`, with twelve stores of two cores, and two generators of
 - **Busy owners leave their log merges to the compact nodes.** That is by design, and with three owners it was nearly all of them. With 4 GiB those merges lagged by 40 to 60 s, and appends got 429.
 - **Memory is probably part of it, but two runs do not prove that.** Hosts also took more from the owners in the first. The compact machines had a third of their cores idle in both.
 - **With 4 GiB, windows read twice the bytes.** Another node takes a window over after 14 s, so many may have been done twice. But the windows were nearly as slow with 12 GiB, and this was not traced.
-- **A few merge jobs took one to two and a half minutes,** where the median is 10 s. They did so in both runs of `search`, and never in the large load, whose longest took 39 s. I did not trace them.
+- **A few merge jobs took one to two and a half minutes,** where the median is 10 s. They did so in both runs of `search`, and never in the load of four billion, whose longest took 39 s. I did not trace them.
 - **`relay`'s writers wait for each other,** so the slowest commit sets their pace. Its rate fell from 1.03M to 0.75M by quarter, with no refusal and with idle cores in every role. So its flat lag says nothing about the full rate.
 - A few paths took 31 to 122 s, in every run. That was not traced either.
 
-The benchmark asks a query node for the lags. In `search` with 4 GiB such a call took up to three minutes, so its own median of 29 s leaves the worst stretch out. A description of the tree also took 38 s once in the large load, from an ingest node.
+The benchmark asks a query node for the lags. In `search` with 4 GiB such a call took up to three minutes, so its own median of 29 s leaves the worst stretch out. A description of the tree also took 38 s once in the load of four billion, from an ingest node.
