@@ -353,6 +353,27 @@ fn an_owner_whose_commits_are_slow_releases_its_partitions_although_it_answers_p
     });
 }
 
+/// A known issue: only a slot's first copy counts towards a lag.
+#[test]
+#[should_panic(expected = "the slow owner keeps")]
+fn an_owner_whose_second_copies_are_slow_releases_its_partitions() {
+    fleet_story(async |mut fleet, cluster| {
+        let crawl = async {
+            for _ in 0..7 {
+                let copies = hold(&cluster.world, "ingest-3", |request| {
+                    request.writes(Object::Slot) && !request.key.as_ref().starts_with("log-a/")
+                });
+                wait(2.0).await;
+                copies.release();
+            }
+        };
+        let seen = fleet.watch(14.0, crawl).await;
+        assert!(seen.wait > 1.5, "no commit was slow: {seen:?}");
+        let kept = fleet.owned_by(&["ingest-3"]);
+        assert!(kept == 0, "the slow owner keeps {kept} partitions: {seen:?}");
+    });
+}
+
 #[test]
 fn owners_whose_commits_are_slow_release_their_partitions_although_a_third_is_back_with_no_work() {
     fleet_story(async |mut fleet, cluster| {
@@ -412,15 +433,37 @@ fn the_work_of_a_lagging_owner_makes_no_heir_lag() {
     });
 }
 
+/// `crawl` goes on for so many rounds, with the owner's slots held up by the delay for its share of the work, and returns the
+/// takeovers. The delay is `slight` while the owner has only a part.
+fn relieve_an_owner(
+    slight: f64,
+    crawl: impl AsyncFn(&mut Fleet, usize, &dyn Fn(usize) -> f64) -> usize + Sync,
+) {
+    fleet_story(async |mut fleet, _| {
+        let owned = fleet.owned_by(&["ingest-3"]);
+        let delay = |count| match 100 * count / owned {
+            ..10 => 0.0,
+            10..85 => slight,
+            _ => 1.0,
+        };
+        crawl(&mut fleet, 20, &delay).await;
+        let kept = fleet.owned_by(&["ingest-3"]);
+        assert!((1..owned).contains(&kept), "it keeps {kept} of {owned}");
+        assert_eq!(crawl(&mut fleet, 20, &delay).await, 0, "its partitions go on moving");
+        fleet.watch(16.0, async {}).await;
+        assert_eq!(fleet.owned_by(&["ingest-3"]), owned);
+    });
+}
+
 #[test]
 fn an_owner_that_was_relieved_gets_only_as_much_back_as_it_keeps_up_with() {
-    fleet_story(async |mut fleet, cluster| {
-        let owned = fleet.owned_by(&["ingest-3"]);
+    relieve_an_owner(0.18, async |fleet, rounds, delay| {
+        let (world, mut takeovers) = (fleet.cluster.world.clone(), 0);
         // Each slot of a round takes about `delay` longer.
         let drag = async |delay: f64, turn: u32| {
             wait(0.05 * f64::from(turn)).await;
             let until = Instant::now() + Duration::from_millis(50);
-            let slots = hold(&cluster.world, "ingest-3", move |request| {
+            let slots = hold(&world, "ingest-3", move |request| {
                 request.writes(Object::Slot) && Instant::now() < until
             });
             tokio::spawn(async move {
@@ -428,25 +471,21 @@ fn an_owner_that_was_relieved_gets_only_as_much_back_as_it_keeps_up_with() {
                 slots.release();
             });
         };
-        let watch = async |fleet: &mut Fleet| {
-            let mut takeovers = 0;
-            for _ in 0..20 {
-                let delay = match 100 * fleet.owned_by(&["ingest-3"]) / owned {
-                    ..10 => 0.0,
-                    10..85 => 0.18,
-                    _ => 1.0,
-                };
-                let drags = join_all((0..40).map(|turn| drag(delay, turn)));
-                takeovers += fleet.watch(INTERVAL, async { drop(drags.await) }).await.takeovers;
-            }
-            takeovers
-        };
-        watch(&mut fleet).await;
-        let kept = fleet.owned_by(&["ingest-3"]);
-        assert!((1..owned).contains(&kept), "{kept} of {owned}");
-        assert_eq!(watch(&mut fleet).await, 0);
-        fleet.watch(16.0, async {}).await;
-        assert_eq!(fleet.owned_by(&["ingest-3"]), owned);
+        for _ in 0..rounds {
+            let delay = delay(fleet.owned_by(&["ingest-3"]));
+            let drags = join_all((0..40).map(|turn| drag(delay, turn)));
+            takeovers += fleet.watch(INTERVAL, async { drop(drags.await) }).await.takeovers;
+        }
+        takeovers
+    });
+}
+
+/// A known issue: some of its slots are quick, so it seems to keep up, and gets more than it can keep.
+#[test]
+#[should_panic(expected = "its partitions go on moving")]
+fn an_owner_that_stalls_in_bursts_gets_only_as_much_back_as_it_keeps_up_with() {
+    relieve_an_owner(0.4, async |fleet, rounds, delay| {
+        fleet.watch_limits(rounds, |node, count| if node == "ingest-3" { delay(count) } else { 0.0 }).await
     });
 }
 

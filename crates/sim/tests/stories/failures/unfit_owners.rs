@@ -251,6 +251,30 @@ async fn members_beside_a_lone_peer(world: &Arc<World>) -> usize {
     members()
 }
 
+/// A known issue: among so few peers one lucky node is enough, although all owners fail their probes too.
+#[test]
+#[should_panic(expected = "suspended for a store that fails nearly all")]
+fn query_and_compact_nodes_are_not_suspended_for_one_lucky_peer() {
+    story(|world| async move {
+        let (cluster, tree) = scene_with(&world, [3, 6, 6], Settings::for_memory(1 << 30)).await;
+        wait(6.0).await;
+        let mut failing = cluster.named(|_| true);
+        failing.retain(|node| node != "query-0" && node != "compact-0");
+        let _trap = fail_probes_of(&world, failing.clone());
+        // An idle node writes nothing, and would never meet the fault.
+        futures::future::try_join_all(failing.iter().map(|node| tree.describe(node))).await.unwrap();
+        for second in 1..=18 {
+            wait(1.0).await;
+            let gone = failing.iter().filter(|node| !serves(&world, node)).collect_vec();
+            assert!(gone.iter().all(|node| !node.starts_with("ingest")), "owners are among {gone:?}");
+            assert!(
+                gone.is_empty(),
+                "suspended for a store that fails nearly all, after {second} s: {gone:?}"
+            );
+        }
+    });
+}
+
 #[test]
 fn a_store_that_all_have_lost_moves_nothing() {
     for_each_victim(3, |world, mut pen, victim| async move {
