@@ -835,3 +835,13 @@ It has since been [fixed](bugs/very-many-kinds.md#again-with-cells), and the mar
 `an_owner_that_was_relieved_gets_only_as_much_back_…` was only a patch, and landed with **another fault.** Its phases and assertions are the same. The patch held an owner's slots and let them all go every 0.4 s. That left a quarter of its
 first copies under about 70 ms, so by the documented rule the owner often kept up. Each slot is now held for about 0.18 s, or 1 s where the patch had rounds of 1 s. It fails with no wait between steps, and with one of 4 s. [A second reader](second-readings-of-0.10.0.md#the-last-two-entries) has checked it.
 `load/thirty_billion_nodes` has lost its mark `Open`, and nothing else. The mark said that such a tree had been loaded only with 0.2.0. It has since been [loaded on separate machines](machines-of-0.10.0.md), with a p99 below the script's 5 s. The script itself was not run, and no suite runs it.
+
+## The owner that stalls in bursts, restored
+
+No second reader has checked these.
+
+| test | change |
+|---|---|
+| `an_owner_that_stalls_in_bursts_gets_only_as_much_back_…` | The patch's story is back under this name, with its fault, phases, seed and assertions. A failing fault test's workload should not have been changed. **It still fails,** so it is expected to, and the known issue has its row again. The owner gets 16 partitions back and loses them again, and 27 takeovers fall in the 40 s that should have none. With one other seed there were 4 |
+| `an_owner_that_was_relieved_gets_only_as_much_back_…` | It keeps its steady fault and its assertions, and now shares its phases with that story |
+| `a_node_that_is_slow_to_follow_a_manifest_that_was_written_again_does_not_stop` | Stricter, since 5708bbb8 [fixed its bug](bugs/slow-follower-of-a-rebuilt-manifest-stops.md). It is no longer expected to fail. It now also checks the node's answers, and that the tree is intact |

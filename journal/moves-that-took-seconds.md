@@ -60,9 +60,9 @@ An owner that loses the store just after its last append may stay for 20 s, unle
 
 ## What is left
 
-- **A slow owner is noticed after about 6 s.** In the third run, one's commits took 1 to 3 s, while the first copies of three slots in four took at least 114, 186, 212 and then 252 ms. The limit is 250. Its slots had up to 3.5 MB, and their second copies were the slow ones. A lag should probably also count whole commits of over a second.
+- **A slow owner is noticed after about 6 s.** In the third run, one's commits took 1 to 3 s, while the first copies of three slots in four took at least 114, 186, 212 and then 252 ms. The limit is 250. Its slots had up to 3.5 MB, and their second copies were the slow ones. A lag should probably also count whole commits of over a second. In `an_owner_whose_second_copies_are_slow_…`, appends wait up to 2.9 s, and the owner still has all its 41 partitions after 14 s.
 - **A slow owner is tried again by takeovers,** which took 2 to 4 s there, and gave waits of 7 to 9 s. The time of its heartbeats might show that it is still slow, at no cost.
 - **A takeover at the cut takes 2.2 to 2.7 s at the median,** and over 4 s for the slowest tenth, when one store is slow. In the calm of the third run the median was 0.7 s. Heirs still wait for the first append.
-- **Query and compact nodes are suspended for a store that is slow for all.** In the fourth run that hit six of nine and four of six at once, since a third of so few peers is one or two lucky ones. The owners' probes could excuse them.
+- **Query and compact nodes are suspended for a store that is slow for all.** In the fourth run that hit six of nine and four of six at once, since a third of so few peers is one or two lucky ones. The owners' probes could excuse them. In `query_and_compact_nodes_are_not_suspended_…`, all owners fail their probes and stay, while one lucky node of each other role gets its peers suspended in about 5 s.
 - **A reader tries a slot's first key alone** in `Keys::has` and `Reader::directory`, and waited up to 8 s there while the second key's store was well.
 - The misses [on one machine](fleet-table.md#on-one-quiet-machine) were not worked on.
