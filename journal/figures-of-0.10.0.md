@@ -224,19 +224,33 @@ Three more measurements shared a run on the busy host, with 32 s stolen:
 - Rare kinds without keys, in the compact format, had a median of 49 ms and a p99 of 370, at 2,317 a second and 2.3 ms of CPU. [0.8.0](figures-before-0.10.0.md#rare-kinds-without-keys) had 13,000 a second on a quiet host.
 - Single cold paths in that tree took 0.51 to 0.60 s and **12 or 13 rounds** on a node that had just started, and 0.43 to 0.48 s and 11 rounds on a running one. The old levels took 4 or 5, and 1 or 2.
 
+The levels had probably not caught up in their 30 s. So that last measurement was repeated with 120 s, at 19b8bf31 on a machine with a load of about 30. For rare kinds, logs and all events, a new node took 230, 238 and 277 ms in 5, 7 and 7 rounds. A running one took 164, 192 and 157 ms in 4, 5 and 5. That is still more rounds than the old levels took, in a tree with keys.
+
+### The fleet, before and after the last changes to moves
+
+`stress.py --quick` with 1,000 trees, at 340e6860 and b38a593f, both without link-time optimisation. Each pair ran side by side, on 12 cores each, and they changed cores from run to run. Under a second was stolen, and every answer and count was right.
+
+| | before: longest wait, s | more requests | after: longest wait, s | more requests |
+|---|---|---|---|---|
+| a rolling restart | 1.5 | 76,700 | 1.5 | 103,200 |
+| a third killed | 2.8, 2.7, 2.2 | 35,800, 37,000, 24,800 | 3.0, **3.1**, 2.7 | 36,300, 39,600, 31,600 |
+| their return | 1.2, 1.4, 1.3 | 28,900, 26,200, 25,200 | 1.5, 1.5, 1.3 | 27,600, 22,700, 24,300 |
+
+The wait after a kill is 0.2 to 0.5 s longer in each of the three pairs, though the ranges overlap. That was not traced. In the restart, two thirds of the difference in requests come from the calm that is subtracted: it had 3,276 a second before, and 2,971 after.
+
 ## Not measured
 
 - A quiet comparison of `relay` on the final engine, and its `old-forks`, `beam`, `late`, `best` and `comb`.
 - `old-forks` with parents that outgrow memory.
 - A fresh leaf by itself, `causes`, pruning and backups.
-- SQL on a billion nodes.
+- SQL on a billion nodes on this machine. [Separate machines](machines-of-0.10.0.md) tried a larger tree.
 
 ## What stands in the way
 
 | missed target | what stands in the way | how well that is known |
 |---|---|---|
 | warm p99 of 0.3 s, and 7 ms of CPU | The query nodes and the generator fill the cores. Both together need a third less work | [profiled](cells-against-spans.md#the-roofline) |
-| cold p99 of 0.5 and 0.8 s | Seven to nine rounds, and the first byte at 0.4 s. Interleaved shapes also read over 1 GB | counted |
+| cold p99 of 0.5 and 0.8 s | Six to nine rounds, and the first byte at 0.4 s in `search`. Interleaved shapes also read over 1 GB | counted |
 | acknowledgements in 0.12 and 0.25 s | A commit takes two round trips to the store, after a wait for its slot | timed by stage |
 | their stalls of 2 s | Slow writes of slots | not traced |
 | the rate in `relay`, `beam` and `shuffle` | Each batch waits for another's acknowledgement, which queriers on the same cores slow down. Without them `relay` holds the rate | one run |
@@ -245,6 +259,7 @@ Three more measurements shared a run on the busy host, with 32 s stolen:
 | new clients in 0.3 s | The link needs 0.4 s for their bytes. Each client also takes about 60 ms of CPU, so 200 need 0.4 s of all 32 cores. Neither explains 1.5 s | counted, not profiled |
 | one Python process, 3 and 10 times | One process takes up to twice as long as twelve. Even those take 0.8 to 1.5 s for unrelated paths, where 3 times would be under 0.5 s | not profiled |
 | an import of 2M nodes/s | It keeps under three cores busy, and needs 14 | [profiled](import-on-many-cores.md) |
+| a lag under 15 s | See [the runs on separate machines](machines-of-0.10.0.md) | |
 | SQL against DuckDB | Starting a process takes 13 ms, which is over the first target by itself | the rest is not profiled |
 | a scan of 8M nodes/s a core, and 3.5 times on four nodes | The tree outgrows the caches, so it comes from one stand-in store. Four nodes kept under half of their cores busy | a guess, from CPU times |
 | the window in 10 s | It keeps five of 24 cores busy. The window itself runs on one node | a guess, from CPU times |
