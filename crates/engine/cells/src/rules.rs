@@ -45,8 +45,10 @@ pub struct Rules {
     pub giant_nodes: usize,
     /// ...and to about so many of its newest.
     pub giant_tips: usize,
-    /// Its runs are not merged if those paths have more bytes, or are a giant themselves.
+    /// Its runs are not merged if those paths have more bytes, or are a giant themselves...
     pub giant_bytes: usize,
+    /// ...and have more nodes than this. Large nodes make a cell giant long before its paths are too many bytes to keep.
+    pub kept_nodes: usize,
     /// A merge reads about so many bytes at a time.
     pub step_bytes: usize,
 }
@@ -74,6 +76,7 @@ impl Rules {
             giant_nodes: 3_000_000,
             giant_tips: 4096,
             giant_bytes: 1 << 30,
+            kept_nodes: 0,
             step_bytes: 8 << 20,
         }
     }

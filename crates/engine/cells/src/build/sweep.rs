@@ -164,7 +164,7 @@ impl Sweep {
     /// Whether the cell has more long branches than the sweep can find or hold.
     pub fn gives_up(&self, rules: &Rules) -> bool {
         self.long_branches > rules.giant_tips / SAMPLES_FOR_A_BRANCH
-            || self.kept_nodes > rules.giant_nodes
+            || self.kept_nodes > rules.giant_nodes.max(rules.kept_nodes)
             || self.payloads.byte_len() > rules.giant_bytes
     }
 

@@ -34,6 +34,8 @@ const STEPS_IN_A_READ: usize = 4;
 const READS_IN_FLIGHT: usize = 2;
 /// Pages take about so many times their bytes while they are decoded and arranged.
 const GROWTH: u64 = 8;
+/// Beside such a node's bytes, those of its place in a forest hardly count.
+const LARGE_NODE_BYTES: usize = 1024;
 /// A crowd leaves thousands of promoted cells in a job, and nearly all are dead ends. Each row takes a dozen reads.
 const MOST_PROMOTED_TOPS: usize = 32;
 
@@ -109,9 +111,11 @@ async fn plan(
     // A cell is held whole unless it is giant, and nodes may be large.
     let (usual, most_bytes) = (rules_of_jobs(tree), most_job_bytes(memory));
     let fitting_nodes = (most_bytes / GROWTH * nodes / bytes.max(1)).max(usual.giant_tips as u64);
+    let giant_bytes = most_bytes as usize / 2;
     let rules = Rules {
         giant_nodes: usual.giant_nodes.min(fitting_nodes as usize),
-        giant_bytes: most_bytes as usize / 2,
+        giant_bytes,
+        kept_nodes: usual.giant_nodes.min(giant_bytes / LARGE_NODE_BYTES),
         ..usual
     };
     let new = |indexes: &[Indexes]| {
