@@ -70,7 +70,11 @@ runs = re.findall(r"tier:(\d+).*?largest_cell:\(\d+,(\d+)", text)
 tiers = "".join("F" if int(nodes) == 2**64 - 1 else tier for tier, nodes in runs)
 print(*sys.argv[1:], f"| {first - root} nodes | runs {tiers} | manifest {len(manifest)} B", end=" | ")
 print(f"largest {max(int(nodes) % (2**64 - 1) for _, nodes in runs)} | peak {c.mib('compact0')} MiB")
-for name, path, depth in [("cold", paths[0], 0), ("warm", paths[0], 0), ("fork", forks[0], len(paths[0]) - 1)]:
+for name, path, depth in [
+    ("cold", paths[0], 0),
+    ("warm", paths[0], 0),
+    ("fork", forks[0], len(paths[0]) - 1),
+]:
     if name != "warm":
         c.stop("query0")
         c.start("query0")

@@ -208,7 +208,7 @@ fn a_giant_cell_is_merged_if_the_bytes_of_its_lineage_fit() {
 #[should_panic(expected = "the runs have piled up")]
 fn the_runs_of_a_lineage_of_very_large_events_stay_few() {
     story(|world| async move {
-        let runs = runs_of_a_lineage(&world, 20_000).await;
+        let runs = runs_of_a_lineage(&world, 12_000).await;
         assert!(runs.len() <= FEW_RUNS, "the runs have piled up: {}", runs.len());
     });
 }
