@@ -73,6 +73,35 @@ The giant's job is first in its merge, so little other work is lost when it give
 
 None of those was built or measured.
 
+## Lineages of large events
+
+**Runs became final on nodes of every size, for one lineage of 2 kB events. A small change mends that from about 3 GiB on, and not for events of 20 kB.** A tester had seen it with 64 MiB, and the first guess was that only tiny nodes were hit.
+
+A cell is giant once its stored bytes pass a 52nd of `--memory`, and it has over 4,096 nodes. The sweep gave up once it kept as many nodes. A copy stores common kinds twice, so for random bytes that could be an eighth of what the sweep may hold, which is a 13th of `--memory`.
+One lineage's cells have 16,384 nodes on average, with an exponential tail, and one such cell ends a whole merge. Now the sweep goes on until those bytes are used, with at most one node for each KiB of them.
+
+These are single runs of [`final-runs.py`](final-runs.py), at a load of about 65. Bodies are random, and the path is filtered to 1% of its events, on a new query node. *Before* is from before runs could be final. *Now* is a test build.
+Each run has its own salt, and so other cells: **which merge is given up is a draw.** Each entry has the final runs, and then the path's rounds, reads and MB.
+
+| compact node, event, lineages | nodes | before | with final runs | now |
+|---|---|---|---|---|
+| 8 GiB, 2 kB, 1 | 300,000 | 0: 4, 197, 6 | 16: 4, 265, 8 | 0: 3, 220, 5 |
+| 8 GiB, 20 kB, 4 | 30,000 | 0: 10, 68, 8 | 16: 5, 130, 151 | 0: 4, 68, 46 |
+| 3 GiB, 2 kB, 4 | 298,000 | 0: 4, 59, 4 | 16: 5, 82, 18 | 0: 5, 61, 9 |
+| 3 GiB, 20 kB, 1 | 30,000 | 0: 3, 275, 149 | 16: 36, 1,117, 943 | **16: 36, 1,133, 970** |
+| 512 MiB, 2 kB, 1 | 95,000 | 0: 9, 163, 2 | 16: 4, 87, 14 | **16: 4, 87, 12** |
+| 512 MiB, 2 kB, 8 | 650,000 | 0: 11, 174, 3 | 36: 5, 127, 6 | **32: 5, 126, 28** |
+
+The rows with 16 had one merge due, and only the last had more. Three more pairs of runs ended before any merge was due. The paths of 20 kB in one lineage are larger than the query node's caches, which had 1 GiB in all.
+In the last column, the script also added short forks, and waited 15 s longer. A short fork in the last row took 25 reads before, 95 with final runs, and 50 now.
+The compact node's peak was 1,546 of 8,192 MiB, 987 of 3,072 and 287 of 512. That is about what it was before runs could be final, and up to 3.5 times that of a node which gives up.
+
+The change has a price. A giant that is now merged loses the long branches that end within the merge, as it did before runs could be final. And events that compress eightfold gain nothing.
+
+**Final runs still pile up,** by about 60 bytes of manifest each. By the formula, one cell in a thousand of one lineage is too large if its nodes have 2.2 kB with 3 GiB, 5.8 kB with 8 GiB, or about 100 stored bytes with 512 MiB. Those bounds were not measured.
+A cell with no row in the spine is sought back to the last two runs of tier 2. Final runs of lower tiers do not end that search, so its reads grow with the tree's age.
+Counting them there would give the roots' giant a round for every two runs, so it was not tried. The remedy is several files for one cell in a run.
+
 ## Jobs for nothing
 
 A merge was cut into equal ranges by its bytes alone. With few cells, most jobs had none: 942 of 1,150 jobs in the story of a quarter of an hour with no compact node were such tiny merges.
