@@ -226,6 +226,25 @@ Three more measurements shared a run on the busy host, with 32 s stolen:
 
 The levels had probably not caught up in their 30 s. So that last measurement was repeated with 120 s, at 19b8bf31 on a machine with a load of about 30. For rare kinds, logs and all events, a new node took 230, 238 and 277 ms in 5, 7 and 7 rounds. A running one took 164, 192 and 157 ms in 4, 5 and 5. That is still more rounds than the old levels took, in a tree with keys.
 
+### One benchmark for both engines
+
+Do the stalls come from the engine or from the generator? The benchmark of ae7401b8 drove both programs in turn, through `--program`, with seed 9317, the phase `mixed` and 10 s of settling. Times are in ms.
+
+| | stolen, s | M/s | ack median, p99 | warm median, p99 | queries/s |
+|---|---|---|---|---|---|
+| 0.9.0 | 0.7 | 1.5 | 233, 401 | 207, 417 | 906 |
+| 0.10.0 | 50.1 | 1.5 | 252, 498 | 303, 736 | 608 |
+| 0.9.0 | 0.6 | 1.5 | 236, **1,062** | 201, 367 | 953 |
+| 0.10.0 | 1.0 | 1.5 | 219, 363 | 231, 444 | 831 |
+| 0.9.0 | 0.7 | 1.5 | 222, 374 | 201, 416 | 928 |
+| 0.10.0 | 3.2 | 1.5 | 224, **831** | 231, 446 | 818 |
+| 0.9.0 | 17.1 | 1.5 | 234, 473 | 216, 472 | 863 |
+| 0.10.0 | 11.7 | 1.5 | 229, 386 | 245, 474 | 766 |
+| 0.9.0 | 5.1 | 1.5 | 222, 371 | 215, 411 | 874 |
+| 0.10.0 | 12.4 | 1.4 | 266, **1,498** | 242, 419 | 794 |
+
+That does not settle it. Both engines stall, and two of five against one is too few. It showed something else: **0.10.0 answered fewer queries in every pair,** by 12% at the median, and the ranges do not overlap. That was not traced.
+
 ### The fleet, before and after the last changes to moves
 
 `stress.py --quick` with 1,000 trees, at 340e6860 and b38a593f, both without link-time optimisation. Each pair ran side by side, on 12 cores each, and they changed cores from run to run. Under a second was stolen, and every answer and count was right.

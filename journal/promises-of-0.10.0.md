@@ -108,3 +108,16 @@ The run of 5.2 s shared its CPU with a build. It also had a wait of 22 s at the 
 
 **A node on three stand-ins refused to start (701). Left as it is.** It asks each store whether it is a stand-in, and a fault answered with a gateway's 404 just then. A real store gives that answer too, so refusing is right.
 A cluster on one store never asks. `rootline chaos` does not excuse this, so `--stores` with the faults of `links` can fail by chance. No suite runs those together.
+
+## Once more on the last code
+
+The same recorder and four of the runs of `rootline chaos` were repeated on 9d05f9b7, which has every change to the engine. It was a development build with SQL, beside the whole test suite, at a load of 57 to 110.
+
+| run | result |
+|---|---|
+| the recorder, seed 21: 221,556 nodes, 1,719 paths and 140 SQL answers | held |
+| 702, 705 and 714 | held |
+| 706, `losses` | **failed** `errors` 13 times. Every other promise that it tried held |
+
+In 706 the last fault had removed a slot, and 53 replies said that it was missing, with `corrupt`. The checker found 13 errors that it does not excuse. The five that it printed are those replies, to `causes`.
+Whether the checker or the engine is wrong was not traced. The run was not repeated.
