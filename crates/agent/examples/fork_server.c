@@ -33,7 +33,7 @@ static void branch(unsigned seed) {
         record(run, is_fault ? "fault" : "log", is_fault ? "wrote 30 blocks" : "wrote 1 block");
     }
     record(run, state.used > 100 ? "crash" : "pass", state.used > 100 ? "disk full" : "");
-    if (state.used > 100) check(rootline_wait(&agent, ROOTLINE_SPOOLED));
+    check(rootline_wait(&agent, ROOTLINE_SAVED)); /* A wait covers only its own process's nodes. */
 }
 
 int main(int argc, char **argv) {
@@ -41,9 +41,11 @@ int main(int argc, char **argv) {
     check(rootline_append(&agent, state.key, NULL, NULL, 0));
     for (unsigned seed = 1; seed <= 200; seed++) {
         if (seed % 4 == 0) state.used++, record("trunk", "log", "wrote 1 block");
-        int status = 1;
-        if (fork() == 0) branch(seed), _exit(0);
-        if (wait(&status) < 0 || status != 0) return 1;
+        pid_t child = fork();
+        if (child == 0) branch(seed), _exit(0);
+        if (child < 0) return perror("fork"), 1;
     }
     check(rootline_wait(&agent, ROOTLINE_SAVED));
+    for (int status; wait(&status) > 0;)
+        if (status != 0) return 1;
 }

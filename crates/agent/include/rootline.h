@@ -9,7 +9,8 @@
  * Each call returns 0, or -1 with the cause in `r.error`. None changes errno or raises SIGPIPE.
  *
  * Nothing is buffered: a node is with the agent when its call returns, so the process may then fork, crash or _exit.
- * A forked child gets a connection of its own at its first call. Give each thread its own `rootline`.
+ * A forked child gets a connection of its own at its first call, and so does a process that has closed its files.
+ * A wait covers only its own process's nodes. Give each thread its own `rootline`.
  * No call allocates, starts a thread, sleeps, or reads a clock or a random source, so a signal handler may use a
  * `rootline` that the interrupted code is not using.
  */
@@ -45,6 +46,7 @@ typedef struct {
     /* The rest is private. */
     struct sockaddr_un address;
     int socket;
+    dev_t device;
     ino_t inode;
     pid_t process;
     /* By rootline_until: whether some nodes are not confirmed, and whether a broken connection had such nodes. */
@@ -77,11 +79,13 @@ static inline void rootline_put_plain_(rootline_line_ *line, const char *text) {
     while (*text) rootline_put_(line, *text++);
 }
 
+static inline int rootline_is_escaped_(unsigned char byte) { return byte < ' ' || byte == '"' || byte == '\\'; }
+
 static inline void rootline_put_string_(rootline_line_ *line, const void *text, size_t size) {
     const unsigned char *bytes = (const unsigned char *)text;
     rootline_put_(line, '"');
     for (size_t i = 0; i < size; i++) {
-        if (bytes[i] < ' ' || bytes[i] == '"' || bytes[i] == '\\') {
+        if (rootline_is_escaped_(bytes[i])) {
             rootline_put_plain_(line, "\\u00");
             rootline_put_(line, '0' + bytes[i] / 16);
             rootline_put_(line, "0123456789abcdef"[bytes[i] % 16]);
@@ -111,6 +115,8 @@ static inline void rootline_put_base64_(rootline_line_ *line, const unsigned cha
 static inline void rootline_put_event_(rootline_line_ *line, const rootline_event *event) {
     const unsigned char *body = (const unsigned char *)event->body;
     unsigned bits = 0;
+    size_t escapes = 0;
+    int is_text;
     rootline_put_plain_(line, "{\"kind\":");
     rootline_put_text_(line, event->kind);
     if (event->time != ROOTLINE_NO_TIME) {
@@ -122,9 +128,11 @@ static inline void rootline_put_event_(rootline_line_ *line, const rootline_even
         rootline_put_plain_(line, event->time < 0 ? ",\"time\":-" : ",\"time\":");
         while (count) rootline_put_(line, digits[--count]);
     }
-    for (size_t i = 0; i < event->body_size; i++) bits |= body[i];
-    rootline_put_plain_(line, bits < 128 ? ",\"body\":" : ",\"body_base64\":");
-    if (bits < 128) rootline_put_string_(line, body, event->body_size);
+    for (size_t i = 0; i < event->body_size; i++) bits |= body[i], escapes += rootline_is_escaped_(body[i]);
+    /* An escape adds five bytes, and base64 a third. */
+    is_text = bits < 128 && escapes <= event->body_size / 15;
+    rootline_put_plain_(line, is_text ? ",\"body\":" : ",\"body_base64\":");
+    if (is_text) rootline_put_string_(line, body, event->body_size);
     else rootline_put_base64_(line, body, event->body_size);
     rootline_put_(line, '}');
 }
@@ -136,12 +144,16 @@ static inline int rootline_fail_(rootline *r, const char *cause) {
     return -1;
 }
 
+/* The program may have closed its files, and given the number to another. */
+static inline int rootline_has_socket_(const rootline *r) {
+    struct stat found;
+    return r->socket >= 0 && fstat(r->socket, &found) == 0 && found.st_dev == r->device && found.st_ino == r->inode;
+}
+
 /* Ends this process's use of the connection. The agent still saves what it was sent. */
 static inline void rootline_close(rootline *r) {
-    struct stat found;
     int old_errno = errno;
-    /* A forked child may have closed its files, and given the number to another. */
-    if (r->socket >= 0 && fstat(r->socket, &found) == 0 && found.st_ino == r->inode) close(r->socket);
+    if (rootline_has_socket_(r)) close(r->socket);
     r->socket = -1;
     for (int until = 0; until < 2; until++) {
         r->in_doubt[until] |= r->unconfirmed[until];
@@ -159,11 +171,13 @@ static inline int rootline_connect_(rootline *r) {
         r->process = process;
         r->in_doubt[ROOTLINE_SPOOLED] = r->in_doubt[ROOTLINE_SAVED] = 0;
     }
-    if (r->socket >= 0) return 0;
+    if (rootline_has_socket_(r)) return 0;
+    rootline_close(r);
     if (!r->address.sun_path[0]) return rootline_fail_(r, "the socket's path is missing or too long");
     r->socket = socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0);
     if (r->socket < 0) return rootline_fail_(r, "cannot make a socket");
-    r->inode = fstat(r->socket, &made) == 0 ? made.st_ino : 0;
+    if (fstat(r->socket, &made) < 0) return close(r->socket), r->socket = -1, rootline_fail_(r, "cannot make a socket");
+    r->device = made.st_dev, r->inode = made.st_ino;
     setsockopt(r->socket, SOL_SOCKET, SO_SNDBUF, &room, sizeof room);
     do outcome = connect(r->socket, (const struct sockaddr *)&r->address, sizeof r->address);
     while (outcome < 0 && errno == EINTR);
@@ -238,7 +252,7 @@ static inline int rootline_ask_(rootline *r, rootline_until until) {
 
 /* Blocks until all that this process has appended through `r` is spooled, or saved.
  * It fails if a node was refused, or if the agent has ended before it could confirm one. Append the nodes since the
- * last such wait again then: the agent skips those that it has. */
+ * last such wait again then: the agent skips those whose keys it remembers. A node without a key is saved again. */
 static inline int rootline_wait(rootline *r, rootline_until until) {
     int outcome = -1, old_errno = errno;
     for (int attempt = 0; attempt < 2 && rootline_connect_(r) == 0; attempt++) {

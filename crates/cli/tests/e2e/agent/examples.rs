@@ -65,10 +65,22 @@ async fn the_header_keeps_any_bytes_and_outlives_forks_and_restarts() {
     drop(child.stdin.take());
     assert!(timeout(PATIENCE, child.wait()).await.unwrap().unwrap().success());
 
-    let text = String::from_iter((0..10_000).map(|place| char::from((place % 128) as u8)));
+    let text =
+        String::from_iter((0..10_000).map(|place| if place < 128 { char::from(place as u8) } else { 'x' }));
     let bytes = |body| json!({"kind": "bytes", "time": i64::MAX, "body_base64": body});
     let events = json!([{"kind": "text", "time": -12, "body": text}, bytes("/w=="), bytes("/wA="), bytes("/wD+"), {"kind": "é", "time": null, "body": ""}]);
     let empty = |key: &str| json!({"key": key, "parent_key": "\"\\\n", "events": []});
     let root = json!({"key": "\"\\\n", "parent_key": null, "events": events});
-    assert_tree(&world, &[root, empty("child"), empty("in doubt"), empty("later")]).await;
+    assert_tree(&world, &[root, empty("child"), empty("own"), empty("in doubt"), empty("later")]).await;
+}
+
+#[tokio::test]
+async fn the_fork_server_fails_if_a_node_of_a_child_that_passes_is_refused() {
+    let world = world().await;
+    let agent = Agent::start(&world, "spool", &[]).await;
+    // The key of the last node of the first branch.
+    agent.worker().await.send(&[line("seed1-11", None)], "saved").await;
+    let fork_server = compile(&world, &["cc"], "agent/examples/fork_server.c").await;
+    let ended = Ended::of(Command::new(fork_server).arg(&agent.socket)).await;
+    assert!(ended.code == Some(1) && ended.stderr.contains("seed1-11"), "{}", ended.stderr);
 }
