@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! workers --> intake ------> keeper ----------------> spool --> sender --> cluster
-//!             parses lines   skips repeats,           on disk   turns numbers into ids
+//!             parses lines   holds repeats,           on disk   turns numbers into ids
 //!                            finds parents by key,
 //!                            numbers nodes, answers waits
 //! ```
@@ -49,13 +49,18 @@ pub struct Args {
     /// Writers are blocked while the spool holds this much
     #[arg(long, value_name = "SIZE", default_value = "4GiB")]
     spool_size: ByteSize,
-    /// How long a node waits for its parent; time without the cluster does not count
+    /// A wait for `saved` fails once a parent is this late; time without the cluster does not count
     #[arg(long, value_name = "TIME", default_value = "60s", value_parser = humantime::parse_duration)]
     parent_wait: Duration,
+    /// Refuse the nodes whose parent is later than --parent-wait, in place of keeping them
+    // Off, since a parent is also late while its own machine cannot save it. Use it to be rid of nodes whose parent will
+    // never come. See journal/agent-evidence.md.
+    #[arg(long)]
+    refuse_overdue: bool,
     /// A line is skipped if it repeats one of so many latest nodes; fixed when the spool is made
     #[arg(long, value_name = "NODES", default_value_t = 2_000_000, value_parser = clap::value_parser!(u32).range(1..))]
     window: u32,
-    /// Start although the spool has lost its last files or records, or its index, and save what is left
+    /// Start although the spool has lost something or has gone back, and save what is left
     // Off, since confirmed lines would vanish with only a warning. Use it once, after such a loss. See journal/agent.md.
     #[arg(long)]
     accept_loss: bool,
@@ -82,7 +87,7 @@ pub async fn run(client: Client, args: Args, stop: impl Future<Output = ()>) -> 
     }
     let socket = args.socket.as_deref().map(intake::Socket::bind).transpose()?;
 
-    let client = metrics.watch(client);
+    let client = metrics.watch(if numbering.origin.is_some() { client.with_known_urls() } else { client });
     tokio::spawn(sender::find_parents(
         client.fork(),
         args.tree.clone(),
@@ -107,12 +112,12 @@ pub async fn run(client: Client, args: Args, stop: impl Future<Output = ()>) -> 
         to_keeper.send(Message::Stop).ok();
         std::future::pending().await
     };
-    let outcome = tokio::select! {
+    let (outcome, reported_losses) = tokio::select! {
         outcome = &mut ended => outcome.context("the agent has failed; its spool is kept")?,
         never = sender.run() => never,
         never = stop => never,
     };
-    sender.note_progress();
+    sender.note_progress(reported_losses);
     outcome
 }
 

@@ -64,6 +64,13 @@ impl Client {
         self
     }
 
+    /// For URLs that have led to a cluster before. A gateway's 404 or redirect then counts as an outage from the first
+    /// call on, in this client's clones and forks too.
+    pub fn with_known_urls(self) -> Client {
+        self.transport.note_answer();
+        self
+    }
+
     pub fn with_deadline(mut self, deadline: Duration) -> Client {
         self.transport.deadline = deadline;
         self

@@ -6,9 +6,11 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use memchr::memchr;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::AsyncRead;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
+use super::buffer::Buffer;
+use super::output::Output;
 use super::{Intake, QUEUED_BYTES};
 use crate::keeper::{Message, Refusal};
 use crate::line::{Nodes, Until};
@@ -17,10 +19,8 @@ use crate::line::{Nodes, Until};
 const LINE_BYTES: usize = 32 << 20;
 /// Of a line that is longer than that.
 const KEPT_BYTES: usize = 1 << 20;
-const FIRST_BUFFER_BYTES: usize = 4 << 10;
 /// A pipe holds 64 KiB, and its writer is not to be kept waiting.
 const LITTLE_BYTES: usize = 32 << 10;
-const BUFFER_BYTES: usize = 256 << 10;
 /// One connection's share of the queue. It is also what one that gets blocked has added by then.
 const SHARE_BYTES: usize = 2 << 20;
 const UNANSWERED_WAITS: usize = 1024;
@@ -54,6 +54,8 @@ struct Reader<'a> {
     chunk: Chunk,
     share: Arc<Semaphore>,
     is_held: watch::Receiver<bool>,
+    /// It finishes a line for whose permit others may wait, even if it is held.
+    has_line_permit: bool,
     answers: mpsc::Sender<oneshot::Receiver<Answer>>,
 }
 
@@ -63,7 +65,7 @@ impl Intake {
         &self,
         number: u64,
         input: impl AsyncRead + Unpin,
-        output: impl AsyncWrite + Unpin,
+        output: Output<'_>,
         slot: Option<OwnedSemaphorePermit>,
     ) -> io::Result<()> {
         let ((hold, is_held), (answers, due)) = (watch::channel(false), mpsc::channel(UNANSWERED_WAITS));
@@ -75,32 +77,35 @@ impl Intake {
             chunk: Chunk::default(),
             share: Semaphore::new(SHARE_BYTES).into(),
             is_held,
+            has_line_permit: false,
             answers,
         };
-        let (read, _worker_is_gone) = tokio::join!(reader.read(input), self.answer(due, output));
+        let (read, answered) = tokio::join!(reader.read(input), self.answer(due, output));
         self.keeper.send(Message::Closed(number, slot)).ok();
-        read
+        // A worker may leave without its answers.
+        read.and(
+            answered
+                .or_else(|error| if error.kind() == io::ErrorKind::BrokenPipe { Ok(()) } else { Err(error) }),
+        )
     }
 
     async fn answer(
         &self,
         mut due: mpsc::Receiver<oneshot::Receiver<Answer>>,
-        mut output: impl AsyncWrite + Unpin,
+        mut output: Output<'_>,
     ) -> io::Result<()> {
         while let Some(mut answer) = due.recv().await {
             let Answer { error, refused } = loop {
                 match tokio::time::timeout(Duration::from_secs(1), &mut answer).await {
                     Ok(answer) => break answer.map_err(io::Error::other)?,
-                    // This fails if the worker has died, which frees its connection during an outage.
-                    Err(_) => drop(output.write(&[]).await?),
+                    Err(_) => output.probe().await?,
                 }
             };
             let line = error.map_or("{\"ok\": true}\n".into(), |error| {
                 let error = serde_json::Value::from(error);
                 format!("{{\"ok\": false, \"refused\": {refused}, \"error\": {error}}}\n")
             });
-            output.write_all(line.as_bytes()).await?;
-            output.flush().await?;
+            output.send(line).await?;
             self.metrics.untold.dec_by(refused as i64);
         }
         Ok(())
@@ -109,49 +114,43 @@ impl Intake {
 
 impl Reader<'_> {
     async fn read(mut self, mut input: impl AsyncRead + Unpin) -> io::Result<()> {
-        let mut buffer = Vec::with_capacity(FIRST_BUFFER_BYTES);
-        let (mut long_line, mut skips_line) = (None, false);
+        let (mut buffer, mut skips_line) = (Buffer::new(&self.intake.permits), false);
         let outcome = loop {
-            let mut searched = buffer.len();
-            match input.read_buf(&mut buffer).await {
-                Ok(0) => break Ok(()),
-                Ok(_) => {}
+            let (added, was_filled) = match buffer.read(&mut input).await {
+                Ok((0, _)) => break Ok(()),
+                Ok(read) => read,
                 Err(error) => break Err(error),
-            }
-            let (was_filled, mut start) = (buffer.len() == buffer.capacity(), 0);
-            self.intake
-                .has_read_little
-                .fetch_or(!was_filled && buffer.len() - searched < LITTLE_BYTES, Ordering::Relaxed);
-            while let Some(end) = memchr(b'\n', &buffer[searched..]).map(|found| searched + found) {
+            };
+            self.intake.has_read_little.fetch_or(!was_filled && added < LITTLE_BYTES, Ordering::Relaxed);
+            let bytes = &mut buffer.bytes;
+            let (mut start, mut searched) = (0, bytes.len() - added);
+            while let Some(end) = memchr(b'\n', &bytes[searched..]).map(|found| searched + found) {
                 if !std::mem::take(&mut skips_line)
-                    && let Some(until) = self.take(&buffer[start..end], "is malformed")
+                    && let Some(until) = self.take(&bytes[start..end], "is malformed")
                 {
                     self.wait(until).await;
                 }
                 (start, searched) = (end + 1, end + 1);
             }
-            buffer.drain(..start);
-            if buffer.len() > LINE_BYTES && !skips_line {
-                self.lines += 1;
-                self.refuse(&buffer[..KEPT_BYTES], "has over 32 MiB, of which only the first is kept");
+            bytes.drain(..start);
+            if bytes.len() > LINE_BYTES && !skips_line {
+                self.refuse_too_long(bytes);
                 skips_line = true;
             }
             if skips_line {
-                buffer.clear();
+                bytes.clear();
             }
             self.pass_on().await;
-            if buffer.len() >= BUFFER_BYTES && long_line.is_none() {
-                long_line = self.intake.long_lines.acquire().await.ok();
-            } else if buffer.len() < BUFFER_BYTES && long_line.take().is_some() {
-                buffer.shrink_to(BUFFER_BYTES);
-            }
-            if was_filled {
-                let most = if long_line.is_some() { LINE_BYTES + 1 } else { BUFFER_BYTES };
-                buffer.reserve_exact((2 * buffer.capacity()).min(most) - buffer.len());
+            buffer.shrink(added);
+            self.has_line_permit = buffer.has_line_permit();
+            if buffer.needs_line_permit() {
+                self.heed_hold().await;
+                buffer.get_line_permit().await;
+                self.has_line_permit = true;
             }
         };
         // A whole object has lost nothing with its line end.
-        if let Some(until) = self.take(&buffer, "is cut off by the end of its input") {
+        if let Some(until) = self.take(&buffer.bytes, "is cut off by the end of its input") {
             self.wait(until).await;
         }
         self.pass_on().await;
@@ -159,7 +158,16 @@ impl Reader<'_> {
         outcome
     }
 
+    fn refuse_too_long(&mut self, line: &[u8]) {
+        self.lines += 1;
+        self.refuse(&line[..KEPT_BYTES], "has over 32 MiB, of which only the first is kept");
+    }
+
     fn take(&mut self, line: &[u8], fault: &str) -> Option<Until> {
+        if line.len() > LINE_BYTES {
+            self.refuse_too_long(line);
+            return None;
+        }
         self.lines += 1;
         self.chunk.bytes += line.len();
         self.chunk.nodes.read(line).unwrap_or_else(|cause| {
@@ -183,6 +191,12 @@ impl Reader<'_> {
         self.pass_on().await;
     }
 
+    async fn heed_hold(&mut self) {
+        if !self.has_line_permit {
+            self.is_held.wait_for(|&is_held| !is_held).await.ok();
+        }
+    }
+
     async fn pass_on(&mut self) {
         if self.chunk.bytes == 0 {
             return;
@@ -190,7 +204,7 @@ impl Reader<'_> {
         let mut chunk = Chunk { connection: self.number, ..std::mem::take(&mut self.chunk) };
         let bytes = (chunk.bytes + OVERHEAD_BYTES).min(QUEUED_BYTES);
         chunk.share = self.share.clone().acquire_many_owned(bytes.min(SHARE_BYTES) as u32).await.ok();
-        self.is_held.wait_for(|&is_held| !is_held).await.ok();
+        self.heed_hold().await;
         chunk.room = self.intake.queue_room.clone().acquire_many_owned(bytes as u32).await.ok();
         self.intake.keeper.send(Message::Lines(chunk)).ok();
     }

@@ -1,10 +1,11 @@
 //! The thread that reads and parses what workers send.
 
+mod buffer;
 mod connection;
+mod output;
 
 use std::fs::{self, Permissions};
 use std::io::ErrorKind;
-use std::os::fd::AsFd;
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
@@ -13,18 +14,21 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use rustix::net::{Shutdown, shutdown};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
+use self::buffer::Permits;
 pub use self::connection::{Answer, Chunk};
+use self::output::Output;
 use crate::keeper::Message;
 use crate::metrics::Metrics;
 use crate::note;
 
 const CONNECTIONS: u32 = 4096;
+/// The open files that workers cannot take: the spool's, and the connections to the cluster.
+const OWN_FILES: u32 = 128;
 /// Lines that are parsed, and that the keeper has not taken yet.
 const QUEUED_BYTES: usize = 32 << 20;
-/// How many lines that pass a connection's usual buffer are read at once.
-const LONG_LINES: usize = 8;
 /// Lines gather for this long after a small read. Otherwise each line would wake the agent, at its worker's cost.
 const GATHERING: Duration = Duration::from_micros(200);
 
@@ -32,7 +36,7 @@ const GATHERING: Duration = Duration::from_micros(200);
 struct Intake {
     keeper: mpsc::Sender<Message>,
     queue_room: Arc<Semaphore>,
-    long_lines: Semaphore,
+    permits: Permits,
     has_read_little: AtomicBool,
     is_stopping: watch::Receiver<bool>,
     metrics: Arc<Metrics>,
@@ -41,12 +45,26 @@ struct Intake {
 pub struct Socket {
     path: PathBuf,
     listener: UnixListener,
+    connections: u32,
+}
+
+/// How many connections the limit on open files allows, once it is raised.
+fn most_connections() -> Result<u32> {
+    let wanted = CONNECTIONS + OWN_FILES;
+    let files = rlimit::increase_nofile_limit(2 * u64::from(wanted))?.min(wanted.into()) as u32;
+    let advice = format!("raise the limit on open files (ulimit -n) from {files} to {wanted}");
+    ensure!(files > OWN_FILES, "no worker could connect; {advice}");
+    if files < wanted {
+        note(format_args!("warning: only {} workers can be connected at once; {advice}", files - OWN_FILES));
+    }
+    Ok(files - OWN_FILES)
 }
 
 impl Socket {
     /// Replaces only the socket of an agent that has ended.
     pub fn bind(path: &Path) -> Result<Socket> {
         let bind = || {
+            let connections = most_connections()?;
             if let Ok(found) = fs::symlink_metadata(path) {
                 ensure!(found.file_type().is_socket(), "a file is in its place");
                 match UnixStream::connect(path) {
@@ -59,8 +77,7 @@ impl Socket {
             socket.bind(path)?;
             // Nobody can connect before it listens.
             fs::set_permissions(path, Permissions::from_mode(0o600))?;
-            rlimit::increase_nofile_limit(2 * u64::from(CONNECTIONS) + 1024)?;
-            Ok(Socket { path: path.into(), listener: socket.listen(CONNECTIONS)?.into_std()? })
+            Ok(Socket { path: path.into(), listener: socket.listen(CONNECTIONS)?.into_std()?, connections })
         };
         bind().with_context(|| format!("cannot listen on {}", path.display()))
     }
@@ -72,11 +89,10 @@ pub fn start(
     is_stopping: watch::Receiver<bool>,
     metrics: Arc<Metrics>,
 ) -> Result<()> {
-    let (queue_room, long_lines) = (Arc::new(Semaphore::new(QUEUED_BYTES)), Semaphore::new(LONG_LINES));
     let intake = Arc::new(Intake {
         keeper,
-        queue_room,
-        long_lines,
+        queue_room: Semaphore::new(QUEUED_BYTES).into(),
+        permits: Permits::new(),
         has_read_little: false.into(),
         is_stopping,
         metrics,
@@ -110,17 +126,17 @@ impl Intake {
 
     async fn read_standard_input(&self) -> Result<()> {
         tokio::select! {
-            outcome = self.converse(0, tokio::io::stdin(), tokio::io::stdout(), None) => {
-                outcome.context("cannot read standard input")
+            outcome = self.converse(0, tokio::io::stdin(), Output::standard()?, None) => {
+                outcome.context("cannot read standard input, or answer on standard output")
             }
             () = self.stopped() => bail!("stopped before the end of standard input; send its lines again"),
         }
     }
 
     /// After a stop, it still reads all that workers have written.
-    async fn serve(self: &Arc<Self>, Socket { path, listener }: Socket) -> Result<()> {
+    async fn serve(self: &Arc<Self>, Socket { path, listener, connections }: Socket) -> Result<()> {
         let listener = tokio::net::UnixListener::from_std(listener)?;
-        let slots = Arc::new(Semaphore::new(CONNECTIONS as usize));
+        let slots = Arc::new(Semaphore::new(connections as usize));
         let mut numbers = 0..;
         note(format_args!("listening on {}", path.display()));
         loop {
@@ -148,7 +164,7 @@ impl Intake {
         }
         drop(listener);
         self.keeper.send(Message::AllAccepted(numbers.start)).ok();
-        Ok(slots.acquire_many(CONNECTIONS).await.map(drop)?)
+        Ok(slots.acquire_many(connections).await.map(drop)?)
     }
 
     fn spawn(
@@ -159,16 +175,16 @@ impl Intake {
     ) {
         let (intake, number) = (self.clone(), number.expect("there is no last number"));
         tokio::spawn(async move {
-            let handle = stream.as_fd().try_clone_to_owned().map(UnixStream::from);
+            let (input, output) = stream.split();
+            let socket: &tokio::net::UnixStream = output.as_ref();
             // The worker's further writes then fail, and reading ends after the earlier ones.
             let end_input = async {
                 intake.stopped().await;
-                handle.as_ref().map(|handle| handle.shutdown(std::net::Shutdown::Read)).ok();
+                shutdown(socket, Shutdown::Read).ok();
                 std::future::pending().await
             };
-            let (input, output) = stream.split();
             // A reset says only that the worker has left without reading an answer.
-            tokio::select! { _reset = intake.converse(number, input, output, Some(slot)) => {}, () = end_input => {} }
+            tokio::select! { _reset = intake.converse(number, input, Output::Socket(socket), Some(slot)) => {}, () = end_input => {} }
         });
     }
 }

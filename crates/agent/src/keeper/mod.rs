@@ -1,43 +1,52 @@
 //! The thread that owns the spool. It takes lines in one order, syncs them in groups, and answers waits.
+//!
+//! It lets a line go only on evidence that is younger than the line: an acknowledgement, or a *check*, in which the
+//! sender makes sure that the tree still has all that it has acknowledged.
 
+mod ending;
+mod holds;
 mod nodes;
+mod parents;
 mod parked;
 mod recent;
 mod refusals;
+mod repeats;
 mod waits;
 mod window;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::Result;
 use rangemap::RangeSet;
+use rootline_protocol::identity::Incarnation;
 use rootline_protocol::{Error, NodeId};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::{OwnedSemaphorePermit, oneshot, watch};
 
+use self::holds::Hold;
+use self::parents::Clock;
 use self::parked::Parked;
 pub use self::refusals::Refusal;
 use self::refusals::Refusals;
-use self::waits::{Connection, Progress};
-use self::window::Window;
+use self::repeats::{Repeat, Repeats};
+use self::waits::{Connection, Progress, Stretch};
+use self::window::{Replay, Window};
 use crate::intake::Chunk;
-use crate::line::{KeyHash, Node};
+use crate::line::{KeptNode, KeyHash, Until};
 use crate::metrics::Metrics;
-use crate::sender::{Demand, Found, Numbering, Unsendable};
-use crate::spool::Spool;
-use crate::spool::record::Entry;
+use crate::sender::{Demand, Found, Lookup, Numbering, Unsendable};
+use crate::spool::record::{Entry, Source};
+use crate::spool::{self, Spool};
 use crate::{Args, note};
 
 /// Lines are synced when someone waits for them, or when they are this old or this large.
 const LINGER: Duration = Duration::from_millis(25);
 const COMMIT_BYTES: usize = 2 << 20;
-const PARKED_BYTES: usize = 256 << 20;
 const DISK_RETRY: Duration = Duration::from_millis(100);
 /// After a signal, the agent goes on saving for this long.
 const GRACE: Duration = Duration::from_secs(5);
@@ -57,10 +66,17 @@ pub enum Message {
     /// The nodes below this number are saved or refused.
     Saved(u64),
     Checked(u64),
-    /// It is answered once the lines are in their file.
-    Refused(Vec<Unsendable>, oneshot::Sender<()>),
-    Lost(Range<u64>),
-    TreeClosed(String),
+    /// It is answered once the lines are refused or taken anew, on disk.
+    Unsendable(Vec<Unsendable>, oneshot::Sender<()>),
+    /// The numbering on disk already has this.
+    Restored {
+        lost: RangeSet<u64>,
+        returned: RangeSet<u64>,
+    },
+    /// The spool's tree has this incarnation now.
+    Identified(Incarnation),
+    /// Why the tree takes no more nodes, or `None` if it does again.
+    Closure(Option<String>),
     /// Nothing can be saved until somebody acts.
     Stuck(Error),
     /// The parts of one look-up.
@@ -78,11 +94,24 @@ pub struct Keeper {
     window_size: u64,
     /// The numbers of nodes that were refused or lost.
     gone: RangeSet<u64>,
-    /// Parents that the cluster has found.
+    /// The nodes that the tree has lost, as far as the exit status answers for them.
+    known_losses: RangeSet<u64>,
+    /// Those of them whose lines were not sent again.
+    missing: RangeSet<u64>,
+    /// An unsaved node below this number may lie below a lost one, so its children wait for its fate.
+    numbered_before_loss: u64,
+    /// Once the sender has seen that the tree is the spool's.
+    incarnation: Option<Incarnation>,
+    /// Parents that the cluster has found in that incarnation.
     found: FxHashMap<KeyHash, NodeId>,
     parked: Parked,
+    repeats: Repeats,
     next_ticket: u64,
     parent_wait: Duration,
+    refuses_overdue: bool,
+    clock: Clock,
+    /// On that clock: when the last line or parent came.
+    last_news: Duration,
     refusals: Refusals,
     first_cause: Option<String>,
     /// Why the tree takes no more nodes.
@@ -94,18 +123,20 @@ pub struct Keeper {
     accepted_connections: Option<u64>,
     read_connections: u64,
     waiting: FxHashSet<u64>,
-    /// The connections that are blocked. One that has closed keeps its place, which bounds what such can add.
-    held: FxHashMap<u64, Option<OwnedSemaphorePermit>>,
+    held: FxHashMap<u64, Hold>,
     done: Progress,
     wanted_checks: u64,
     /// Without a socket, there is one input, and any refusal fails it.
     is_pipe: bool,
 
     next_commit: Option<Instant>,
+    /// The next commit answers a wait for `spooled`.
+    is_confirming: bool,
     after_commit: Vec<oneshot::Sender<()>>,
     disk_error: Option<(io::Error, Instant)>,
     last_circle_search: Instant,
     last_note_of_fullness: Option<Instant>,
+    last_overdue_note: Option<Instant>,
     /// What was saved when the look-up that is under way began.
     lookup: Option<u64>,
     input_outcome: Option<Result<()>>,
@@ -113,7 +144,7 @@ pub struct Keeper {
     stop_at: Option<Instant>,
 
     demand: watch::Sender<Demand>,
-    finder: UnboundedSender<Vec<String>>,
+    finder: UnboundedSender<Lookup>,
     metrics: Arc<Metrics>,
 }
 
@@ -122,40 +153,43 @@ impl Keeper {
         args: &Args,
         numbering: &mut Numbering,
         demand: watch::Sender<Demand>,
-        finder: UnboundedSender<Vec<String>>,
+        finder: UnboundedSender<Lookup>,
         metrics: Arc<Metrics>,
     ) -> Result<Keeper> {
-        let mut window = Window::open(&args.spool, args.window)?;
-        let (mut still_parked, mut next_ticket) = (BTreeMap::new(), 0);
-        let spool = Spool::open(&args.spool, args.spool_size.as_u64(), args.accept_loss, |number, entry| {
-            let ticket = match *entry {
+        let mut replay = Replay::open(&args.spool, args.window)?;
+        let (mut unnumbered, mut withdrawn, mut next_ticket) = (BTreeMap::new(), Vec::new(), 0);
+        let spool = Spool::open(&args.spool, args.spool_size.as_u64(), args.accept_loss, |next, entry| {
+            if let Some((ticket, _)) = spool::parking(entry) {
+                unnumbered.remove(&ticket);
+                next_ticket = next_ticket.max(ticket + 1);
+            }
+            match *entry {
+                Entry::Numbered { node, .. } => replay.add(next, node.identity()),
                 Entry::Parked { node, ticket } => {
-                    still_parked.insert(ticket, (node.parent_key.map(String::from), node.payload.to_vec()));
-                    Some(ticket)
+                    drop(unnumbered.insert(ticket, (KeptNode::from(node), None)))
                 }
-                Entry::Numbered { node, ticket, .. } => {
-                    window.replay(number, node.identity());
-                    ticket.inspect(|ticket| drop(still_parked.remove(ticket)))
+                Entry::Repeat { node, ticket, number } => {
+                    drop(unnumbered.insert(ticket, (node.into(), Some(number))))
                 }
-                Entry::Refused { ticket } => Some(ticket).inspect(|ticket| drop(still_parked.remove(ticket))),
-            };
-            next_ticket = next_ticket.max(ticket.map_or(0, |ticket| ticket + 1));
+                Entry::Withdrawn { number } => withdrawn.push(number),
+                Entry::Struck { .. } => {}
+            }
         })?;
-        window.resume(spool.next_number);
-        let mut parked = Parked::default();
-        for (ticket, (parent_key, payload)) in still_parked {
-            parked.add(
-                ticket,
-                Node { parent_key: parent_key.as_deref(), payload: &payload },
-                None,
-                spool.synced,
-            );
+        let whole_from = numbering.notes.whole_window_from.unwrap_or(spool.synced);
+        let mut window = replay.finish(spool.synced, whole_from, args.accept_loss)?;
+        let (mut parked, mut repeats) = (Parked::default(), Repeats::default());
+        for (ticket, (node, repeated)) in unnumbered {
+            match repeated {
+                Some(number) => repeats.add(ticket, Repeat { node, number, check: 1, source: None }),
+                None => parked.add(ticket, node.get(), None, spool.synced, Duration::ZERO),
+            }
         }
         let refusals = Refusals::open(&args.spool)?;
         metrics.untold.set(refusals.is_marked_untold.into());
-        numbering.resume(spool.numbers())?;
+        numbering.resume(spool.numbers(), withdrawn, args.accept_loss)?;
+        window.index(spool.synced, numbering.gone());
         demand.send_replace(Demand { synced: spool.synced, checks: 1 });
-        Ok(Keeper {
+        let mut keeper = Keeper {
             done: Progress { saved: numbering.saved, ..Progress::default() },
             first_number: spool.synced,
             spool,
@@ -163,8 +197,16 @@ impl Keeper {
             window,
             window_size: args.window.into(),
             gone: numbering.gone().clone(),
+            known_losses: numbering.notes.unreported_losses.clone(),
+            missing: numbering.notes.unreported_losses.clone(),
+            numbered_before_loss: 0,
+            incarnation: None,
             found: FxHashMap::default(),
             parked,
+            repeats,
+            refuses_overdue: args.refuse_overdue,
+            clock: Clock::new(),
+            last_news: Duration::ZERO,
             next_ticket,
             parent_wait: args.parent_wait,
             refusals,
@@ -179,10 +221,12 @@ impl Keeper {
             wanted_checks: 1,
             is_pipe: args.socket.is_none(),
             next_commit: None,
+            is_confirming: false,
             after_commit: Vec::new(),
             disk_error: None,
             last_circle_search: Instant::now(),
             last_note_of_fullness: None,
+            last_overdue_note: None,
             lookup: None,
             input_outcome: None,
             stuck: None,
@@ -190,10 +234,13 @@ impl Keeper {
             demand,
             finder,
             metrics,
-        })
+        };
+        keeper.retake_repeats();
+        Ok(keeper)
     }
 
-    pub fn run(mut self, messages: Receiver<Message>) -> Result<()> {
+    /// Also returns the losses that its outcome answers for.
+    pub fn run(mut self, messages: Receiver<Message>) -> (Result<()>, RangeSet<u64>) {
         loop {
             let is_busy = self.next_commit.is_some() || self.parked.len() > 0 || self.disk_error.is_some();
             let pause = match is_busy {
@@ -212,25 +259,31 @@ impl Keeper {
             }
             let now = Instant::now();
             self.seek_parents(now);
+            self.strike_proven_repeats();
             self.write(now);
-            self.waiting.retain(|from| self.connections.get_mut(from).is_some_and(|it| it.answer(self.done)));
+            let demand = Demand { synced: self.spool.synced, checks: self.wanted_checks };
+            self.demand.send_if_modified(|old| std::mem::replace(old, demand) != demand);
+            self.end_holds();
             self.report(now);
-            let is_saved = self.backlog() == 0 && self.done.checks == self.wanted_checks;
-            let has_spooled_all = self.input_outcome.is_some() && self.next_commit.is_none();
-            if has_spooled_all && (is_saved || self.stuck.is_some())
-                || self.stop_at.is_some_and(|end| end <= now)
-            {
-                return self.end();
+            self.waiting.retain(|from| self.connections.get_mut(from).is_some_and(|it| it.answer(self.done)));
+            if self.is_over(now) {
+                return (self.end(), self.known_losses);
             }
         }
     }
 
-    fn connection(&mut self, number: u64) -> &mut Connection {
-        self.connections.get_mut(&number).expect("its lines come before it closes")
+    /// Returns the number of a check that has not begun yet.
+    fn want_check(&mut self) -> u64 {
+        self.wanted_checks += 1;
+        self.wanted_checks
+    }
+
+    fn commit_now(&mut self) {
+        self.next_commit = Some(Instant::now());
     }
 
     fn backlog(&self) -> u64 {
-        self.spool.next_number - self.done.saved + self.parked.len() as u64
+        self.spool.next_number - self.done.saved + (self.parked.len() + self.repeats.by_ticket.len()) as u64
     }
 
     fn is_full(&self) -> bool {
@@ -239,12 +292,6 @@ impl Keeper {
 
     fn has_much_pending(&self) -> bool {
         self.spool.pending_bytes() + self.refusals.pending_bytes() >= COMMIT_BYTES
-    }
-
-    fn is_overburdened(&self) -> bool {
-        self.parked.bytes > PARKED_BYTES
-            || self.parked.spooled_bytes() > self.spool_limit / 2
-            || self.refusals.file_bytes() > self.spool_limit
     }
 
     fn receive(&mut self, message: Message) {
@@ -257,19 +304,24 @@ impl Keeper {
                 }
             }
             Message::Checked(checks) => self.done.checks = checks,
-            Message::Refused(nodes, kept) => {
-                self.refuse_numbered(nodes);
+            Message::Unsendable(nodes, kept) => {
+                self.take_back(nodes);
                 self.after_commit.push(kept);
-                self.next_commit = Some(Instant::now());
+                self.commit_now();
             }
-            Message::Lost(numbers) => self.note_lost(numbers),
-            Message::TreeClosed(cause) => self.closure = Some(cause),
+            Message::Restored { lost, returned } => self.note_restore(lost, returned),
+            Message::Identified(incarnation) => {
+                if self.incarnation.replace(incarnation) != Some(incarnation) {
+                    self.found.clear();
+                }
+            }
+            Message::Closure(cause) => self.closure = cause,
             Message::Stuck(error) => self.give_up_waiting(error, false),
-            Message::Found(parts) => {
-                let saved = self.lookup.take().expect("it was asked for");
-                parts.into_iter().for_each(|(keys, found)| self.take_found(keys, found, saved));
+            Message::Found(parts) => self.take_lookup(parts),
+            Message::Stop => {
+                self.stop_at = Some(Instant::now() + GRACE);
+                self.want_check();
             }
-            Message::Stop => self.stop_at = Some(Instant::now() + GRACE),
             from_intake => self.queue.push_back(from_intake),
         }
     }
@@ -277,7 +329,13 @@ impl Keeper {
     /// Ends the waits for `saved` that a final `error` holds up: all, or `only_parked`.
     fn give_up_waiting(&mut self, error: Error, only_parked: bool) {
         let cause = format!("the lines stay in the spool, since they cannot be saved now: {error}");
-        self.connections.values_mut().for_each(|connection| connection.give_up_waiting(&cause, only_parked));
+        let is_parked = |&ticket: &u64| self.parked.get(ticket).is_some();
+        let cause_of = |stretch: &Stretch| {
+            (!only_parked || stretch.tickets.iter().any(is_parked)).then(|| cause.clone())
+        };
+        self.connections
+            .values_mut()
+            .for_each(|connection| connection.give_up_waiting(Duration::MAX, cause_of));
         if !only_parked || self.done.saved == self.spool.next_number {
             self.stuck = self.input_outcome.is_some().then_some(error);
         }
@@ -291,47 +349,32 @@ impl Keeper {
             Message::AllAccepted(count) => self.accepted_connections = Some(count),
             Message::Closed(number, place) => {
                 self.connections.remove(&number);
-                self.held.entry(number).and_modify(|held| *held = place);
+                self.held.entry(number).and_modify(|hold| hold.place = place);
             }
-            Message::InputEnded(outcome) => self.input_outcome = Some(outcome),
+            Message::InputEnded(outcome) => {
+                self.input_outcome = Some(outcome);
+                self.want_check();
+            }
             _ => unreachable!("only the intake's messages are queued"),
         }
     }
 
     fn take_lines(&mut self, chunk: Chunk) {
-        let (from, mut is_burden) = (chunk.connection, !chunk.refusals.is_empty());
-        chunk.refusals.into_iter().for_each(|refusal| self.refuse_line(refusal, from));
-        is_burden |= self.take_nodes(&chunk.nodes, from);
-        if is_burden && self.is_overburdened() {
-            self.connection(from).hold.send_replace(true);
-            if self.held.insert(from, None).is_none() && self.held.len() == 1 {
-                note(
-                    "warning: a worker is blocked, since too many lines wait for parents or refused.jsonl is full",
-                );
-            }
-        }
+        let from = chunk.connection;
+        let source = Source { connection: from, stretch: self.connections[&from].sent_waits };
+        let (first_ticket, refused) = (self.next_ticket, self.metrics.refused.get());
+        chunk.refusals.into_iter().for_each(|refusal| self.refuse_line(refusal, [source]));
+        self.take_nodes(&chunk.nodes, source);
+        self.hold_if_burdensome(from, first_ticket..self.next_ticket, self.metrics.refused.get() > refused);
+        self.last_news = self.clock.now;
         if let Some((until, reply)) = chunk.wait {
+            let checks = if until == Until::Saved { self.want_check() } else { 0 };
+            let next = Progress { commits: self.done.commits + 1, checks, saved: 0 };
             let connection = self.connections.get_mut(&from).expect("its lines come before it closes");
-            connection.wait(until, reply, self.done.commits + 1, &mut self.wanted_checks);
+            connection.wait(until, reply, next, self.clock.now);
             self.waiting.insert(from);
-            self.next_commit = Some(Instant::now());
-        }
-    }
-
-    fn seek_parents(&mut self, now: Instant) {
-        // The first check shows that the cluster is the right one.
-        if self.lookup.is_none() && self.done.checks > 0 {
-            let keys = self.parked.due(now);
-            if !keys.is_empty() {
-                self.lookup = Some(self.done.saved);
-                self.finder.send(keys).ok();
-            }
-        }
-        if now - self.last_circle_search >= Duration::from_secs(5) {
-            self.last_circle_search = now;
-            for key in self.parked.in_circles() {
-                self.refuse_below(key, "the node's ancestors form a circle");
-            }
+            self.is_confirming |= until == Until::Spooled;
+            self.commit_now();
         }
     }
 
@@ -344,7 +387,11 @@ impl Keeper {
         if self.disk_error.as_ref().is_some_and(|(_, at)| now < *at + DISK_RETRY) {
             return;
         }
-        let committed = if self.next_commit.is_some_and(|due| due <= now) { self.commit() } else { Ok(()) };
+        let committed = if self.next_commit.is_some_and(|due| due <= now) {
+            self.commit()
+        } else {
+            self.refusals.follow_move()
+        };
         let trimmed = self.trim(committed.is_err());
         self.disk_error = committed.and(trimmed).err().map(|error| (error, now));
         self.metrics.disk_errors.inc_by(self.disk_error.is_some().into());
@@ -353,18 +400,24 @@ impl Keeper {
     fn commit(&mut self) -> io::Result<()> {
         // A refused node leaves the spool only once its line is kept.
         self.refusals.commit()?;
-        for kept in self.after_commit.drain(..) {
-            kept.send(()).ok();
+        if !self.spool.is_withdrawing() {
+            // This lets the sender go on emptying a full disk.
+            self.after_commit.drain(..).for_each(|kept| kept.send(()).unwrap_or_default());
         }
         self.window.reserve(self.spool.next_number)?;
         self.spool.commit()?;
-        (self.done.commits, self.next_commit) = (self.done.commits + 1, None);
-        let demand = Demand { synced: self.spool.synced, checks: self.wanted_checks };
-        self.demand.send_if_modified(|old| std::mem::replace(old, demand) != demand);
+        self.after_commit.drain(..).for_each(|kept| kept.send(()).unwrap_or_default());
+        if self.is_confirming {
+            self.spool.confirm()?;
+        }
+        (self.done.commits, self.next_commit, self.is_confirming) = (self.done.commits + 1, None, false);
         Ok(())
     }
 
     fn trim(&mut self, lacks_disk: bool) -> io::Result<()> {
+        if lacks_disk {
+            self.spool.free_needless();
+        }
         let is_cramped = lacks_disk || self.spool.bytes() >= self.spool_limit;
         let begun = if is_cramped && self.done.saved == self.spool.synced {
             self.spool.begin_segment()
@@ -375,23 +428,23 @@ impl Keeper {
         self.spool.trim(self.done.saved, || self.window.store(synced))?;
         if self.spool.pending_bytes() == 0 {
             // Copying the parked nodes must free enough to be worth it.
-            let parked = self.parked.spooled_bytes();
+            let parked = self.parked.burden.and(self.repeats.burden).spooled_bytes();
             for ticket in
                 self.spool.tickets_that_keep(self.done.saved, parked + parked.min(self.spool_limit / 8))
             {
-                let node = self.parked.get(ticket).expect("all is synced").node();
-                self.spool.push(&Entry::Parked { node, ticket });
+                self.spool.push(&match self.repeats.by_ticket.get(&ticket) {
+                    Some(repeat) => Entry::Repeat { node: repeat.node.get(), ticket, number: repeat.number },
+                    None => Entry::Parked {
+                        node: self.parked.get(ticket).expect("all is synced").node.get(),
+                        ticket,
+                    },
+                });
             }
         }
         begun
     }
 
     fn report(&mut self, now: Instant) {
-        if !self.held.is_empty() && !self.is_overburdened() {
-            for (number, _place) in self.held.drain() {
-                self.connections.get(&number).map(|connection| connection.hold.send_replace(false));
-            }
-        }
         if self.metrics.untold.get() == 0 {
             self.refusals.mark_told();
         }
@@ -412,35 +465,6 @@ impl Keeper {
         match &self.disk_error {
             Some((error, _)) => format!("the spool's disk is full or failing: {error}"),
             None => format!("the spool is full, with {} bytes", self.spool.bytes()),
-        }
-    }
-
-    fn end(mut self) -> Result<()> {
-        let is_spooled = self.commit().is_ok() && self.queue.is_empty();
-        let (refused, untold) = (self.metrics.refused.get(), self.metrics.untold.get());
-        let backlog = format!("{} nodes stay in the spool, for the agent's next start", self.backlog());
-        if untold > 0 || self.is_pipe && refused > 0 {
-            self.refusals.mark_told();
-            let cause = self.first_cause.as_deref().unwrap_or("an earlier run did not report them");
-            let rest = if self.backlog() > 0 { format!(". {backlog}") } else { String::new() };
-            bail!(
-                "some lines are not saved: {cause}. Refused lines are in {}{rest}",
-                self.refusals.path.display()
-            );
-        }
-        self.refusals.mark_told();
-        let is_read =
-            self.input_outcome.is_some() || self.accepted_connections == Some(self.read_connections);
-        if !is_spooled || !is_read {
-            bail!(
-                "stopped while writers were blocked, so they must send their unconfirmed lines again. {backlog}"
-            );
-        }
-        self.input_outcome.take().transpose()?;
-        match self.stuck.take() {
-            Some(error) => Err(anyhow!(error).context(backlog)),
-            None if self.backlog() > 0 => Err(Error::unavailable(backlog).into()),
-            None => Ok(()),
         }
     }
 }

@@ -1,97 +1,121 @@
-//! What becomes of a node: it is skipped, numbered, parked or refused.
+//! What becomes of a node: it is numbered, parked, kept as a repeat, or refused.
 
 use std::collections::VecDeque;
-use std::ops::Range;
-use std::time::Instant;
 
-use rootline_protocol::{Code, NodeId, Result};
+use rangemap::RangeSet;
+use rootline_protocol::NodeId;
 
+use super::waits::Stretch;
+use super::window::Slot;
 use super::{Keeper, Refusal};
 use crate::line::{Identity, KeyHash, Node, Nodes, hash_key};
 use crate::note;
-use crate::sender::Unsendable;
-use crate::spool::record::{Entry, Parent};
-
-/// How many parents that the cluster has found are remembered.
-const FOUND_PARENTS: usize = 200_000;
+use crate::sender::{Unsendable, Why};
+use crate::spool::record::{Entry, Parent, Source};
 
 #[derive(Clone, Copy)]
-enum Place {
+pub enum Place {
     Root,
     Below(u64),
     BelowSaved(NodeId),
 }
 
 impl Keeper {
-    /// Returns whether a node has burdened the agent, by being parked or refused.
-    pub(super) fn take_nodes(&mut self, nodes: &Nodes, from: u64) -> bool {
-        let (mut rest, mut is_burden) = (nodes.iter(), false);
+    /// The stretch that answers for a line, unless its connection has closed.
+    pub(super) fn stretch(&mut self, source: Option<Source>) -> Option<&mut Stretch> {
+        let Source { connection, stretch } = source?;
+        Some(self.connections.get_mut(&connection)?.stretch(stretch))
+    }
+
+    pub(super) fn give_ticket(&mut self, source: Option<Source>) -> u64 {
+        let ticket = self.next_ticket;
+        self.next_ticket += 1;
+        self.stretch(source).map(|stretch| stretch.tickets.insert(ticket));
+        ticket
+    }
+
+    pub(super) fn take_nodes(&mut self, nodes: &Nodes, source: Source) {
+        let (mut rest, mut repeats) = (nodes.iter(), 0);
         for identities in nodes.identities.chunks(64) {
             self.window.warm(identities);
             for (&identity, node) in identities.iter().zip(&mut rest) {
-                is_burden |= self.take_node(node, identity, from);
+                repeats += u64::from(self.take_node(node, identity, Some(source)));
             }
         }
-        is_burden
+        self.metrics.repeats.inc_by(repeats);
     }
 
-    fn take_node(&mut self, node: Node, identity: Option<Identity>, from: u64) -> bool {
-        if let Some(is_same) = identity.and_then(|identity| self.skip_repeat(identity, from)) {
-            if is_same {
-                self.metrics.repeats.inc();
-            } else {
+    /// Returns whether it is a repeat.
+    pub(super) fn take_node(
+        &mut self,
+        node: Node,
+        identity: Option<Identity>,
+        source: Option<Source>,
+    ) -> bool {
+        match identity.and_then(|identity| self.take_repeat(node, identity, source)) {
+            Some(true) => return true,
+            Some(false) => {
                 let key = node.payload().key().unwrap_or_default();
                 let cause =
                     format!("the key {key:?} already names a node with another parent or other events");
-                self.refuse_line(Refusal { line: node.to_line(), cause }, from);
+                self.refuse_line(Refusal { line: node.to_line(), cause }, source);
             }
-            return !is_same;
+            None => match self.closure.clone() {
+                Some(cause) => self.refuse_line(Refusal { line: node.to_line(), cause }, source),
+                None => self.take_new(node, identity, source),
+            },
         }
-        if let Some(cause) = self.closure.clone() {
-            self.refuse_line(Refusal { line: node.to_line(), cause }, from);
-            return true;
-        }
+        false
+    }
+
+    fn take_new(&mut self, node: Node, identity: Option<Identity>, source: Option<Source>) {
         self.metrics.taken.inc();
-        let place = node.parent_key.map_or(Some(Place::Root), |key| self.find(hash_key(key.as_bytes())));
-        if let Some(place) = place {
-            let number = self.number(node, identity, place, None, Some(from));
-            self.connection(from).note_numbered(number);
+        if let Some(place) =
+            node.parent_key.map_or(Some(Place::Root), |key| self.find(hash_key(key.as_bytes())))
+        {
+            let number = self.number(node, identity, place, None, source);
             if let Some(identity) = identity.filter(|_| self.parked.len() > 0) {
                 self.release(identity.key, Place::Below(number));
             }
         } else {
-            let ticket = self.next_ticket;
-            self.next_ticket += 1;
+            let ticket = self.give_ticket(source);
             self.spool.push(&Entry::Parked { node, ticket });
-            self.parked.add(ticket, node, Some(from), self.spool.next_number);
-            self.connection(from).note_parked(ticket);
+            self.parked.add(ticket, node, source, self.spool.next_number, self.clock.now);
         }
-        place.is_none()
     }
 
-    /// If the key is taken, returns whether that is the same node. The connection's waits then include it.
-    fn skip_repeat(&mut self, identity: Identity, from: u64) -> Option<bool> {
-        if let Some(slot) = self.window.get(identity.key).filter(|slot| !self.gone.contains(&slot.number)) {
+    /// If the key is taken, returns whether that is the same node. The source's waits then include it.
+    fn take_repeat(&mut self, node: Node, identity: Identity, source: Option<Source>) -> Option<bool> {
+        if let Some(slot) = self.window.get(identity.key) {
             let is_same = slot.content == identity.content;
-            if is_same {
-                self.connection(from).note_repeat(slot.number);
+            if !self.gone.contains(&slot.number) {
+                if is_same {
+                    self.keep_repeat(node, slot.number, source);
+                }
+                return Some(is_same);
             }
-            return Some(is_same);
+            self.missing.remove(slot.number..slot.number + 1);
         }
         let parked = self.parked.with_key(identity.key)?;
         let (is_same, ticket) = (parked.identity == Some(identity), parked.ticket);
         if is_same {
-            parked.connections.retain(|other| *other != from && self.connections.contains_key(other));
-            parked.connections.push(from);
-            self.connection(from).note_parked(ticket);
+            parked.sources.retain(|it| Some(*it) != source && self.connections.contains_key(&it.connection));
+            parked.sources.extend(source);
+            self.stretch(source).map(|stretch| stretch.tickets.insert(ticket));
         }
         Some(is_same)
     }
 
+    fn numbered(&self, key: KeyHash) -> Option<Slot> {
+        self.window.get(key).filter(|slot| !self.gone.contains(&slot.number))
+    }
+
     fn find(&self, key: KeyHash) -> Option<Place> {
-        let slot = self.window.get(key).filter(|slot| !self.gone.contains(&slot.number));
-        slot.map(|slot| Place::Below(slot.number))
-            .or_else(|| self.found.get(&key).map(|&id| Place::BelowSaved(id)))
+        match self.numbered(key) {
+            Some(slot) if (self.done.saved..self.numbered_before_loss).contains(&slot.number) => None,
+            Some(slot) => Some(Place::Below(slot.number)),
+            None => self.found.get(&key).map(|&id| Place::BelowSaved(id)),
+        }
     }
 
     fn number(
@@ -100,7 +124,7 @@ impl Keeper {
         identity: Option<Identity>,
         place: Place,
         ticket: Option<u64>,
-        connection: Option<u64>,
+        source: Option<Source>,
     ) -> u64 {
         let number = self.spool.next_number;
         let parent = match place {
@@ -108,25 +132,37 @@ impl Keeper {
             Place::Below(parent) => Parent::Before(number - parent),
             Place::BelowSaved(id) => Parent::Saved(id),
         };
-        self.spool.push(&Entry::Numbered { node, parent, ticket, connection });
+        self.spool.push(&Entry::Numbered { node, parent, ticket, source });
         self.window.add(number, identity);
+        if let Some(stretch) = self.stretch(source) {
+            stretch.include(number);
+        }
         number
     }
 
+    /// Takes the ticket from the stretches of these sources, and returns one source for each that had it.
+    fn redeem(&mut self, ticket: u64, mut sources: Vec<Source>) -> Vec<Source> {
+        let now = self.clock.now;
+        sources.retain(|&source| {
+            self.stretch(Some(source)).is_some_and(|stretch| {
+                stretch.waits_since = now;
+                stretch.tickets.remove(&ticket)
+            })
+        });
+        sources
+    }
+
     /// Numbers all that waits below this key.
-    fn release(&mut self, key: KeyHash, place: Place) {
+    pub(super) fn release(&mut self, key: KeyHash, place: Place) {
         let (mut next, mut later) = (Some((key, place)), VecDeque::new());
         while let Some((key, place)) = next {
             for child in self.parked.take_children(key) {
-                let first_sender = child.connections.first().copied();
-                let number =
-                    self.number(child.node(), child.identity, place, Some(child.ticket), first_sender);
-                for from in &child.connections {
-                    if let Some(connection) = self.connections.get_mut(from) {
-                        connection.note_released(child.ticket, number, Some(*from) == first_sender);
-                    }
-                }
+                let (node, mut sources) =
+                    (child.node.get(), self.redeem(child.ticket, child.sources).into_iter());
+                let number = self.number(node, child.identity, place, Some(child.ticket), sources.next());
+                sources.for_each(|other| self.keep_repeat(node, number, Some(other)));
                 later.extend(child.identity.map(|identity| (identity.key, Place::Below(number))));
+                self.last_news = self.clock.now;
             }
             next = later.pop_front();
         }
@@ -134,59 +170,23 @@ impl Keeper {
 
     /// Refuses all that waits below this key.
     pub(super) fn refuse_below(&mut self, key: KeyHash, cause: &str) {
-        let (mut keys, commits) = (vec![key], self.done.commits + 1);
+        let mut keys = vec![key];
         while let Some(key) = keys.pop() {
             for child in self.parked.take_children(key) {
-                self.spool.push(&Entry::Refused { ticket: child.ticket });
-                let fail =
-                    |from| Some(self.connections.get_mut(from)?.fail_parked(child.ticket, cause, commits));
-                let reports = child.connections.iter().filter_map(fail).sum();
-                self.keep(&Refusal { line: child.node().to_line(), cause: cause.into() }, reports);
+                self.spool.push(&Entry::Struck { ticket: child.ticket });
+                let sources = self.redeem(child.ticket, child.sources);
+                self.refuse_line(Refusal { line: child.node.get().to_line(), cause: cause.into() }, sources);
                 keys.extend(child.identity.map(|identity| identity.key));
             }
         }
     }
 
-    pub(super) fn refuse_line(&mut self, refusal: Refusal, from: u64) {
-        self.connection(from).fail_latest(&refusal.cause);
-        self.keep(&refusal, 1);
-    }
-
-    pub(super) fn refuse_numbered(&mut self, nodes: Vec<Unsendable>) {
-        let (mut numbers, commits) = (rangemap::RangeSet::new(), self.done.commits + 1);
-        for Unsendable { number, connection, refusal } in &nodes {
-            // A connection's number means nothing after a restart.
-            let connection = connection.filter(|_| *number >= self.first_number);
-            let connection = connection.and_then(|from| self.connections.get_mut(&from));
-            let reports = connection.map_or(0, |it| it.fail_numbered(*number, &refusal.cause, commits));
-            self.keep(refusal, reports);
-            numbers.insert(*number..number + 1);
-        }
-        numbers.into_iter().for_each(|numbers| self.forget(numbers, &nodes[0].refusal.cause));
-    }
-
-    /// They were saved, and the tree lacks them now.
-    pub(super) fn note_lost(&mut self, numbers: Range<u64>) {
-        let cause = "the tree has gone back, as after a restore";
-        self.forget(numbers.clone(), cause);
-        let cause =
-            format!("lines since the last wait for \"saved\" may be lost, so send them again: {cause}");
-        let reports: usize = self.connections.values_mut().map(|it| it.fail_lost(&numbers, &cause)).sum();
-        self.metrics.untold.inc_by(reports as i64);
-    }
-
-    /// The tree lacks these nodes, so their keys are free again.
-    fn forget(&mut self, numbers: Range<u64>, cause: &str) {
-        let cause =
-            format!("a line may have been skipped as a repeat of a node that the tree lacks: {cause}");
-        let reports: usize = self.connections.values_mut().map(|it| it.fail_repeats(&numbers, &cause)).sum();
-        self.metrics.untold.inc_by(reports as i64);
-        self.gone.insert(numbers);
-        self.found.clear();
-    }
-
-    fn keep(&mut self, refusal: &Refusal, reports: usize) {
-        self.refusals.push(refusal);
+    /// Keeps the line, and fails the next wait of each of its sources.
+    pub(super) fn refuse_line(&mut self, refusal: Refusal, sources: impl IntoIterator<Item = Source>) {
+        let commits = self.done.commits + 1;
+        let fail = |source| self.stretch(Some(source)).map(|stretch| stretch.fail(&refusal.cause, commits));
+        let reports = sources.into_iter().filter_map(fail).count();
+        self.refusals.push(&refusal);
         self.metrics.untold.inc_by(reports.max(1) as i64);
         if (self.metrics.refused.inc() + 1).is_power_of_two() {
             let (count, path) = (self.metrics.refused.get(), self.refusals.path.display());
@@ -195,47 +195,58 @@ impl Keeper {
                 crate::printable(&refusal.cause)
             ));
         }
-        self.first_cause.get_or_insert_with(|| refusal.cause.clone());
+        self.first_cause.get_or_insert(refusal.cause);
     }
 
-    /// Takes the cluster's answer about parents. `saved` is what was saved when it was asked.
-    pub(super) fn take_found(&mut self, keys: Vec<String>, found: Result<Vec<Vec<NodeId>>>, saved: u64) {
-        let now = Instant::now();
-        let unique = keys.iter().zip(found.iter().flatten()).filter(|(_, ids)| ids.len() == 1);
-        self.parked.note_found(unique.map(|(text, _)| hash_key(text.as_bytes())));
-        for (index, text) in keys.iter().enumerate() {
-            let key = hash_key(text.as_bytes());
-            if !self.parked.is_sought(key) {
-                continue;
-            }
-            match found.as_ref().map(|found| &found[index][..]) {
-                Ok(&[id]) => {
-                    if self.found.len() == FOUND_PARENTS {
-                        self.found.clear();
-                    }
-                    self.found.insert(key, id);
-                    self.release(key, Place::BelowSaved(id));
+    /// Refuses the nodes that the sender cannot save, but for those whose lost parent has been sent again.
+    pub(super) fn take_back(&mut self, nodes: Vec<Unsendable>) {
+        for Unsendable { number, node, source, why } in nodes {
+            // A connection's number means nothing after a restart.
+            let (node, source) = (node.get(), source.filter(|_| number >= self.first_number));
+            self.gone.insert(number..number + 1);
+            let has_come_again = |key: &str| {
+                let key = hash_key(key.as_bytes());
+                self.numbered(key).map_or(self.parked.has_key(key), |slot| slot.number > number)
+            };
+            let cause = match why {
+                Why::NoParent if node.parent_key.is_some_and(has_come_again) => {
+                    self.spool.push(&Entry::Withdrawn { number });
+                    self.take_node(node, node.identity(), source);
+                    continue;
                 }
-                Ok(ids @ [_, _, ..]) => {
-                    self.refuse_below(key, &format!("the parent_key {text:?} names {} nodes", ids.len()));
-                }
-                Err(error) if error.code == Code::TooLarge => {
-                    self.refuse_below(key, &format!("the parent_key {text:?} cannot be looked up: {error}"));
-                }
-                outcome => {
-                    // No other failure says anything about the parent.
-                    let missed_for = self.parked.miss(key, outcome.is_ok().then_some(saved), now);
-                    if let Some(cause) = self.closure.clone().filter(|_| missed_for.is_some()) {
-                        self.refuse_below(key, &cause);
-                    } else if missed_for.is_some_and(|time| time >= self.parent_wait) {
-                        let wait = humantime::format_duration(self.parent_wait);
-                        self.refuse_below(key, &format!("the parent {text:?} has not come within {wait}"));
-                    }
-                }
-            }
+                Why::NoParent => "its parent was refused, or the tree has lost it, as in a restore".into(),
+                Why::Refused(cause) => cause,
+            };
+            self.refuse_line(Refusal { line: node.to_line(), cause }, source);
         }
-        if let Some(error) = found.err().filter(|it| !it.is_retryable() && it.code != Code::TooLarge) {
-            self.give_up_waiting(error, true);
+        self.found.clear();
+        self.retake_repeats();
+    }
+
+    /// The tree has gone back or forth. It lacks the `lost` nodes, which were saved, and has the `returned` ones again.
+    pub(super) fn note_restore(&mut self, lost: RangeSet<u64>, returned: RangeSet<u64>) {
+        let cause = "lines since the last wait for \"saved\" may be lost, so send them again: the tree has gone back, as \
+                     after a restore";
+        let commits = self.done.commits + 1;
+        let reports: usize =
+            self.connections.values_mut().map(|it| it.fail_lost(&lost, cause, commits)).sum();
+        if reports > 0 {
+            self.metrics.untold.inc_by(reports as i64);
+            self.first_cause.get_or_insert_with(|| cause.into());
+            self.commit_now();
         }
+        for set in [&mut self.gone, &mut self.missing, &mut self.known_losses] {
+            set.extend(lost.iter().cloned());
+        }
+        for numbers in returned.iter() {
+            self.gone.remove(numbers.clone());
+            self.missing.remove(numbers.clone());
+        }
+        if !returned.is_empty() {
+            self.window.index(self.spool.next_number, &self.gone);
+        }
+        self.numbered_before_loss = self.spool.next_number;
+        self.found.clear();
+        self.retake_repeats();
     }
 }

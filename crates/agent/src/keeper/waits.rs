@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
+use std::time::Duration;
 
+use rangemap::RangeSet;
 use tokio::sync::{oneshot, watch};
 
 use crate::intake::Answer;
@@ -21,41 +23,42 @@ pub struct Progress {
 
 /// The lines of a connection from one wait to the next.
 #[derive(Default)]
-struct Stretch {
+pub struct Stretch {
     needs: Progress,
-    parked: BTreeSet<u64>,
-    /// The numbers of the nodes that its repeats stand for lie in here.
-    repeated: Option<Range<u64>>,
-    /// The same for the nodes that it has added.
-    added: Option<Range<u64>>,
+    /// Of its lines that wait for a parent, or are repeats.
+    pub tickets: BTreeSet<u64>,
+    /// The numbers of the nodes that its other lines stand for lie in here.
+    numbers: Option<Range<u64>>,
+    /// On the keeper's clock: when its wait came, or a parent of its lines after that.
+    pub waits_since: Duration,
     answer: Answer,
 }
 
-fn widen(range: &mut Option<Range<u64>>, numbers: Option<Range<u64>>) {
-    let both = [range.take(), numbers].into_iter().flatten();
-    *range = both.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
-}
-
 impl Stretch {
-    fn fail(&mut self, cause: &str) {
+    /// Its wait will report one more refusal, and not before this commit.
+    pub fn fail(&mut self, cause: &str, commits: u64) {
         self.answer.error.get_or_insert_with(|| cause.into());
         self.answer.refused += 1;
+        self.needs.commits = commits;
+    }
+
+    pub fn include(&mut self, number: u64) {
+        self.widen(number..number + 1);
+    }
+
+    fn widen(&mut self, numbers: Range<u64>) {
+        self.needs.saved = self.needs.saved.max(numbers.end);
+        let all = self.numbers.get_or_insert(numbers.clone());
+        *all = all.start.min(numbers.start)..all.end.max(numbers.end);
     }
 
     /// Takes over what an answered stretch has left unsaved.
     fn inherit(&mut self, mut earlier: Stretch) {
-        self.needs.saved = self.needs.saved.max(earlier.needs.saved);
-        if earlier.parked.len() > self.parked.len() {
-            std::mem::swap(&mut earlier.parked, &mut self.parked);
+        if earlier.tickets.len() > self.tickets.len() {
+            std::mem::swap(&mut earlier.tickets, &mut self.tickets);
         }
-        self.parked.extend(earlier.parked);
-        widen(&mut self.repeated, earlier.repeated);
-        widen(&mut self.added, earlier.added);
-    }
-
-    fn include(&mut self, number: u64, is_repeat: bool) {
-        self.needs.saved = self.needs.saved.max(number + 1);
-        widen(if is_repeat { &mut self.repeated } else { &mut self.added }, Some(number..number + 1));
+        self.tickets.extend(earlier.tickets);
+        earlier.numbers.into_iter().for_each(|numbers| self.widen(numbers));
     }
 }
 
@@ -70,107 +73,59 @@ pub struct Connection {
     pub hold: watch::Sender<bool>,
     waits: VecDeque<Wait>,
     latest: Stretch,
-    /// A repeat was skipped since the last wait for `saved`.
-    has_repeated: bool,
+    /// The number of the latest stretch. It may wrap.
+    pub sent_waits: u32,
 }
 
 impl Connection {
     pub fn new(hold: watch::Sender<bool>) -> Connection {
-        Connection { hold, waits: VecDeque::new(), latest: Stretch::default(), has_repeated: false }
+        Connection { hold, waits: VecDeque::new(), latest: Stretch::default(), sent_waits: 0 }
     }
 
-    fn stretches(&mut self) -> impl Iterator<Item = &mut Stretch> {
-        self.waits.iter_mut().map(|wait| &mut wait.lines).chain([&mut self.latest])
+    /// The stretch with this number, or the one that has taken it over.
+    pub fn stretch(&mut self, number: u32) -> &mut Stretch {
+        let place = self.waits.len().saturating_sub(self.sent_waits.wrapping_sub(number) as usize);
+        self.waits.get_mut(place).map_or(&mut self.latest, |wait| &mut wait.lines)
     }
 
-    pub fn note_numbered(&mut self, number: u64) {
-        self.latest.include(number, false);
+    /// Fails the waits whose nodes may be among these, which the tree has lost. Returns how many those are.
+    pub fn fail_lost(&mut self, lost: &RangeSet<u64>, cause: &str, commits: u64) -> usize {
+        let stretches = self.waits.iter_mut().map(|wait| &mut wait.lines).chain([&mut self.latest]);
+        let hit = stretches.filter(|it| it.numbers.as_ref().is_some_and(|numbers| lost.overlaps(numbers)));
+        hit.map(|stretch| stretch.fail(cause, commits)).count()
     }
 
-    pub fn note_repeat(&mut self, number: u64) {
-        self.latest.include(number, true);
-        self.has_repeated = true;
-    }
-
-    pub fn note_parked(&mut self, ticket: u64) {
-        self.latest.parked.insert(ticket);
-    }
-
-    /// The spool names only a node's first sender, so for the others it counts as a repeat.
-    pub fn note_released(&mut self, ticket: u64, number: u64, is_first_sender: bool) {
-        for stretch in self.stretches().filter_map(|it| it.parked.remove(&ticket).then_some(it)) {
-            stretch.include(number, !is_first_sender);
+    /// Ends the first wait for `saved` that has a cause to fail, and the later ones, which it holds up. Their lines
+    /// stay in the spool. Waits that began after `latest` are left alone.
+    pub fn give_up_waiting(&mut self, latest: Duration, cause_of: impl Fn(&Stretch) -> Option<String>) {
+        let mut cause = None;
+        for wait in self.waits.iter_mut().take_while(|wait| wait.lines.waits_since <= latest) {
+            cause = cause.or_else(|| cause_of(&wait.lines));
+            if let Some(cause) = cause.as_ref().filter(|_| wait.until == Until::Saved) {
+                wait.lines.answer.error.get_or_insert_with(|| cause.clone());
+                wait.until = Until::Spooled;
+            }
         }
     }
 
-    pub fn fail_latest(&mut self, cause: &str) {
-        self.latest.fail(cause);
-    }
-
-    /// Each `fail_` returns how many refusals the connection's waits will report. They follow the commit that keeps the line.
-    pub fn fail_parked(&mut self, ticket: u64, cause: &str, commits: u64) -> usize {
-        let stretches = self.stretches().filter_map(|it| it.parked.remove(&ticket).then_some(it));
-        stretches.map(|stretch| (stretch.fail(cause), stretch.needs.commits = commits)).count()
-    }
-
-    pub fn fail_numbered(&mut self, number: u64, cause: &str, commits: u64) -> usize {
-        let stretch = self.stretches().find(|it| number < it.needs.saved);
-        stretch.map(|stretch| (stretch.fail(cause), stretch.needs.commits = commits)).into_iter().count()
-    }
-
-    /// Fails the waits whose repeats may stand for one of these nodes, which the tree will not have.
-    pub fn fail_repeats(&mut self, numbers: &Range<u64>, cause: &str) -> usize {
-        self.fail_overlaps(|stretch| &mut stretch.repeated, numbers, cause)
-    }
-
-    /// Fails the waits whose own nodes may be among these, which the tree has lost.
-    pub fn fail_lost(&mut self, numbers: &Range<u64>, cause: &str) -> usize {
-        self.fail_overlaps(|stretch| &mut stretch.added, numbers, cause)
-    }
-
-    fn fail_overlaps(
-        &mut self,
-        range_of: fn(&mut Stretch) -> &mut Option<Range<u64>>,
-        numbers: &Range<u64>,
-        cause: &str,
-    ) -> usize {
-        let overlaps = |range: &mut Range<u64>| range.start < numbers.end && numbers.start < range.end;
-        let stretches = self.stretches().filter_map(|it| range_of(it).take_if(overlaps).map(|_| it));
-        stretches.map(|stretch| stretch.fail(cause)).count()
-    }
-
-    /// Ends the waits for `saved`, whose lines stay in the spool.
-    pub fn give_up_waiting(&mut self, cause: &str, only_parked: bool) {
-        let first = self.waits.iter().position(|wait| !only_parked || !wait.lines.parked.is_empty());
-        let held_up = self.waits.iter_mut().skip(first.unwrap_or(usize::MAX));
-        for wait in held_up.filter(|wait| wait.until == Until::Saved) {
-            wait.lines.answer.error.get_or_insert_with(|| cause.into());
-            wait.until = Until::Spooled;
-            self.has_repeated = true;
-        }
-    }
-
-    /// `checks` counts those that are asked for. A repeat needs one, since a restore may have taken its node.
-    pub fn wait(&mut self, until: Until, reply: oneshot::Sender<Answer>, commits: u64, checks: &mut u64) {
+    /// Ends the latest stretch. `next` has the commit and the check that follow this wait.
+    pub fn wait(&mut self, until: Until, reply: oneshot::Sender<Answer>, next: Progress, now: Duration) {
         let mut lines = std::mem::take(&mut self.latest);
-        if until == Until::Saved && std::mem::take(&mut self.has_repeated) {
-            *checks += 1;
-            lines.needs.checks = *checks;
-        }
-        lines.needs.commits = commits;
+        (lines.needs, lines.waits_since) = (Progress { saved: lines.needs.saved, ..next }, now);
         self.waits.push_back(Wait { until, lines, reply });
+        self.sent_waits = self.sent_waits.wrapping_add(1);
     }
 
     /// Answers in order, and returns whether waits are left.
     pub fn answer(&mut self, done: Progress) -> bool {
-        let is_due = |Wait { until, lines: Stretch { needs, parked, .. }, .. }: &mut Wait| {
-            let is_saved = parked.is_empty() && needs.saved <= done.saved && needs.checks <= done.checks;
+        let is_due = |Wait { until, lines: Stretch { needs, tickets, .. }, .. }: &mut Wait| {
+            let is_saved = tickets.is_empty() && needs.saved <= done.saved && needs.checks <= done.checks;
             needs.commits <= done.commits && (*until == Until::Spooled || is_saved)
         };
         while let Some(Wait { until, mut lines, reply }) = self.waits.pop_front_if(is_due) {
             reply.send(std::mem::take(&mut lines.answer)).ok();
             if until == Until::Spooled {
-                self.stretches().next().expect("there is the latest").inherit(lines);
+                self.waits.front_mut().map_or(&mut self.latest, |wait| &mut wait.lines).inherit(lines);
             }
         }
         !self.waits.is_empty()

@@ -1,18 +1,21 @@
 //! The keys of the latest numbered nodes, by which repeats are skipped and most parents are found.
 //!
 //! It is a ring, in which a node's slot is its number modulo the size. The file `window` has the same slots. It is
-//! brought up to date before a segment is removed, so the two together always hold the whole ring.
+//! brought up to date before a segment is removed, so the two together always hold the whole ring. A node
+//! without a key has a slot in the file too, so that any slot which is lost shows.
 
 use std::fs::File;
-use std::io::{self, BufReader, Read};
+use std::io::{self, BufReader, ErrorKind, Read};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
+use anyhow::{Result, anyhow};
+use rangemap::RangeSet;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::recent::Recent;
 use crate::line::{Identity, KeyHash};
-use crate::spool::open_file;
+use crate::spool::{judge_loss, open_file, sync_folder};
 
 const SLOT_BYTES: usize = 32;
 /// The file grows by so many slots at a time.
@@ -28,6 +31,10 @@ pub struct Slot {
 const EMPTY: Slot = Slot { key: 0, content: 0, number: u64::MAX };
 
 impl Slot {
+    fn new(number: u64, identity: Option<Identity>) -> Slot {
+        identity.map_or(Slot { number, ..EMPTY }, |Identity { key, content }| Slot { key, content, number })
+    }
+
     /// The number is masked by a hash of the rest, so a damaged slot has one that does not fit its place.
     fn encode(self) -> [u8; SLOT_BYTES] {
         let mut bytes = [0; SLOT_BYTES];
@@ -45,6 +52,84 @@ impl Slot {
     }
 }
 
+/// A window that is being read back, from its file and then from the spool's nodes.
+pub struct Replay {
+    path: PathBuf,
+    size: u64,
+    /// `None` for a slot that is damaged or cut off.
+    slots: Vec<Option<Slot>>,
+    /// `None` if there is no file.
+    file_slots: Option<u64>,
+}
+
+impl Replay {
+    pub fn open(folder: &Path, size: u32) -> io::Result<Replay> {
+        let mut replay =
+            Replay { path: folder.join("window"), size: size.into(), slots: Vec::new(), file_slots: None };
+        let file = match File::open(&replay.path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(replay),
+            file => file?,
+        };
+        let file_slots =
+            *replay.file_slots.insert((file.metadata()?.len() / SLOT_BYTES as u64).min(replay.size));
+        let mut reader = BufReader::with_capacity(1 << 20, file);
+        for place in 0..file_slots {
+            let mut bytes = [0; SLOT_BYTES];
+            reader.read_exact(&mut bytes)?;
+            let is_sound = |slot: &Slot| slot.number < 1 << 48 && slot.number % replay.size == place;
+            let blank = (bytes == [0; SLOT_BYTES]).then_some(EMPTY);
+            replay.slots.push(blank.or(Some(Slot::decode(bytes)).filter(is_sound)));
+        }
+        Ok(replay)
+    }
+
+    /// A node without a key clears its slot, where the file may have a lost node of that number.
+    pub fn add(&mut self, number: u64, identity: Option<Identity>) {
+        let place = (number % self.size) as usize;
+        self.slots.resize(self.slots.len().max(place + 1), None);
+        if self.slots[place].is_none_or(|slot| slot.number == EMPTY.number || slot.number <= number) {
+            self.slots[place] = Some(Slot::new(number, identity));
+        }
+    }
+
+    /// `whole_from` is the number from which on nodes without keys have had slots. Earlier ones were left blank.
+    fn loss(&self, next_number: u64, whole_from: u64) -> Option<anyhow::Error> {
+        let is_lost = |&number: &u64| match self.slots.get((number % self.size) as usize) {
+            Some(Some(slot)) => number >= whole_from && (slot.number == EMPTY.number || slot.number < number),
+            _ => true,
+        };
+        let lost = (next_number.saturating_sub(self.size)..next_number).filter(is_lost).count();
+        match self.file_slots {
+            None if next_number > 0 => Some(anyhow!("its file window is missing")),
+            _ if lost > 0 => Some(anyhow!("its file window is cut off or damaged, and lacks {lost} keys")),
+            _ => None,
+        }
+    }
+
+    /// Follow it with [`Window::index`].
+    pub fn finish(self, next_number: u64, whole_from: u64, accepts_loss: bool) -> Result<Window> {
+        let loss = self.loss(next_number, whole_from);
+        let Replay { path, size, slots, file_slots } = self;
+        let has_lost = loss.is_some();
+        loss.map_or(Ok(()), |loss| judge_loss(loss, accepts_loss))?;
+        let mut ring = Vec::with_capacity(size as usize);
+        ring.resize(next_number.min(size) as usize, EMPTY);
+        for number in next_number.saturating_sub(size)..next_number {
+            let place = (number % size) as usize;
+            let slot = slots.get(place).copied().flatten().filter(|slot| slot.number == number);
+            ring[place] = slot.unwrap_or(Slot::new(number, None));
+        }
+        let (file, file_slots) = (open_file(&path)?, file_slots.unwrap_or(0));
+        path.parent().map_or(Ok(()), sync_folder)?;
+        let mut window = Window { size, ring, index: Recent::new(1), file, file_slots, stored: 0 };
+        if has_lost {
+            window.reserve(next_number)?;
+            window.store(next_number)?;
+        }
+        Ok(window)
+    }
+}
+
 pub struct Window {
     size: u64,
     ring: Vec<Slot>,
@@ -56,46 +141,19 @@ pub struct Window {
 }
 
 impl Window {
-    /// Follow it with [`Window::replay`] for the spool's nodes, and then [`Window::resume`].
-    pub fn open(folder: &Path, size: u32) -> io::Result<Window> {
-        let (file, size) = (open_file(&folder.join("window"))?, u64::from(size));
-        let file_slots = (file.metadata()?.len() / SLOT_BYTES as u64).min(size);
-        let (mut ring, mut reader) =
-            (Vec::with_capacity(size as usize), BufReader::with_capacity(1 << 20, &file));
-        for place in 0..file_slots {
-            let mut bytes = [0; SLOT_BYTES];
-            reader.read_exact(&mut bytes)?;
-            let is_sound = |slot: &Slot| slot.number < 1 << 48 && slot.number % size == place;
-            ring.push(Some(Slot::decode(bytes)).filter(is_sound).unwrap_or(EMPTY));
-        }
-        Ok(Window { size, ring, index: Recent::new(size), file, file_slots, stored: 0 })
-    }
-
-    fn slot(&mut self, number: u64) -> &mut Slot {
-        let place = (number % self.size) as usize;
-        if place >= self.ring.len() {
-            self.ring.resize(place + 1, EMPTY);
-        }
-        &mut self.ring[place]
-    }
-
-    /// A node without a key clears its slot, where the file may have a lost node of that number.
-    pub fn replay(&mut self, number: u64, identity: Option<Identity>) {
-        let slot = self.slot(number);
-        if slot.number == EMPTY.number || slot.number <= number {
-            *slot = identity.map_or(EMPTY, |Identity { key, content }| Slot { key, content, number });
-        }
-    }
-
-    pub fn resume(&mut self, next_number: u64) {
+    /// Gives each key its latest node, but prefers one that is not `gone`.
+    pub fn index(&mut self, next_number: u64, gone: &RangeSet<u64>) {
+        self.index = Recent::new(self.size);
         for number in next_number.saturating_sub(self.size)..next_number {
-            let slot = std::mem::replace(self.slot(number), EMPTY);
-            self.add(
-                number,
-                (slot.number == number).then_some(Identity { key: slot.key, content: slot.content }),
-            );
+            let key = self.ring[(number % self.size) as usize].key;
+            let has_better = || self.get(key).is_some_and(|other| !gone.contains(&other.number));
+            let is_passed_over = key == EMPTY.key || gone.contains(&number) && has_better();
+            self.index_key(number, (!is_passed_over).then_some(key));
         }
-        self.ring.truncate(next_number as usize);
+    }
+
+    fn index_key(&mut self, number: u64, key: Option<KeyHash>) {
+        self.index.add(number, key, |other| Some(self.ring[(other % self.size) as usize].key) == key);
     }
 
     pub fn get(&self, key: KeyHash) -> Option<Slot> {
@@ -109,10 +167,12 @@ impl Window {
     }
 
     pub fn add(&mut self, number: u64, identity: Option<Identity>) {
-        let new = identity.map_or(EMPTY, |Identity { key, content }| Slot { key, content, number });
-        *self.slot(number) = new;
-        let has_key = |other| self.ring[(other % self.size) as usize].key == new.key;
-        self.index.add(number, identity.map(|identity| identity.key), has_key);
+        let (place, new) = ((number % self.size) as usize, Slot::new(number, identity));
+        match self.ring.get_mut(place) {
+            Some(slot) => *slot = new,
+            None => self.ring.push(new),
+        }
+        self.index_key(number, identity.map(|identity| identity.key));
     }
 
     /// Takes the disk's room for the nodes below this number, so that a full disk cannot stop [`Window::store`].
@@ -137,8 +197,10 @@ impl Window {
             let slots =
                 &self.ring[place as usize..][..(synced - number).min(self.size - place).min(STEP) as usize];
             // A slot may already have a node that is not synced.
-            let encode = |slot: &Slot| if slot.number < synced { slot.encode() } else { [0; SLOT_BYTES] };
-            let bytes = Vec::from_iter(slots.iter().map(encode));
+            let encode = |(number, &slot): (u64, &Slot)| {
+                if slot.number == number { slot } else { Slot::new(number, None) }.encode()
+            };
+            let bytes = Vec::from_iter((number..).zip(slots).map(encode));
             self.file.write_all_at(bytes.as_flattened(), place * SLOT_BYTES as u64)?;
             number += slots.len() as u64;
         }
@@ -152,9 +214,10 @@ impl Window {
 fn a_lost_nodes_key_does_not_name_the_keyless_node_that_has_taken_its_number() {
     let (folder, lost) = (tempfile::tempdir().unwrap(), Identity { key: 7, content: 1 });
     let restart = |replayed: &[Option<Identity>]| {
-        let mut window = Window::open(folder.path(), 4).unwrap();
-        (0..).zip(replayed).for_each(|(number, &identity)| window.replay(number, identity));
-        window.resume(1);
+        let mut replay = Replay::open(folder.path(), 4).unwrap();
+        (0..).zip(replayed).for_each(|(number, &identity)| replay.add(number, identity));
+        let mut window = replay.finish(1, 0, true).unwrap();
+        window.index(1, &RangeSet::new());
         window
     };
     restart(&[Some(lost)]).store(1).unwrap();

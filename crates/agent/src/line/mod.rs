@@ -32,6 +32,28 @@ pub struct Node<'a> {
     pub payload: &'a [u8],
 }
 
+/// A node that outlives its line.
+pub struct KeptNode {
+    parent_key: Option<Box<str>>,
+    payload: Box<[u8]>,
+}
+
+impl From<Node<'_>> for KeptNode {
+    fn from(node: Node) -> KeptNode {
+        KeptNode { parent_key: node.parent_key.map(Box::from), payload: node.payload.into() }
+    }
+}
+
+impl KeptNode {
+    pub fn get(&self) -> Node<'_> {
+        Node { parent_key: self.parent_key.as_deref(), payload: &self.payload }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.parent_key.as_deref().map_or(0, str::len) + self.payload.len()
+    }
+}
+
 /// What tells a repeat from another node with the same key.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Identity {
@@ -59,11 +81,12 @@ impl<'a> Node<'a> {
         Identity::of(self.parent_key, self.payload())
     }
 
-    /// A line that stands for this node.
+    /// A line that stands for this node. Each body has its shorter spelling, so that the line can be sent again.
     pub fn to_line(self) -> Vec<u8> {
-        let event = |Event { kind, time, body }| match str::from_utf8(body) {
-            Ok(text) => json!({"kind": kind, "time": time, "body": text}),
-            Err(_) => json!({"kind": kind, "time": time, "body_base64": BASE64_STANDARD.encode(body)}),
+        let event = |Event { kind, time, body }| {
+            let as_bytes = json!({"kind": kind, "time": time, "body_base64": BASE64_STANDARD.encode(body)});
+            let as_text = str::from_utf8(body).map(|text| json!({"kind": kind, "time": time, "body": text}));
+            as_text.into_iter().chain([as_bytes]).min_by_key(|event| event.to_string().len())
         };
         let events = Value::from_iter(self.payload().events().map(event));
         json!({"key": self.payload().key(), "parent_key": self.parent_key, "events": events})

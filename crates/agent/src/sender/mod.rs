@@ -1,25 +1,31 @@
 //! Sends the spool's synced nodes to the cluster, in the order of their numbers.
 
+mod checks;
+mod finder;
 mod numbering;
 mod streams;
 
+use std::pin::pin;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::{Fuse, FusedFuture, FutureExt};
 use futures::stream::FuturesOrdered;
+use rangemap::RangeSet;
 use rootline_client::{Client, EncodedBatch};
 use rootline_protocol::{Batch, Code, Error, Format, NodeId, Result, limits};
 use rustc_hash::FxHashSet;
-use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::{oneshot, watch};
 use tokio::time::sleep;
 
+pub use self::finder::{Found, Lookup, find_parents};
 pub use self::numbering::Numbering;
-use crate::keeper::{Message, Refusal};
+use crate::keeper::Message;
+use crate::line::KeptNode;
 use crate::metrics::Metrics;
 use crate::note;
-use crate::spool::record::Parent;
+use crate::spool::record::{Parent, Source};
 use crate::spool::{Numbered, Reader};
 
 const BATCH_NODES: usize = 16_384;
@@ -36,8 +42,26 @@ pub struct Demand {
 
 pub struct Unsendable {
     pub number: u64,
-    pub connection: Option<u64>,
-    pub refusal: Refusal,
+    pub node: KeptNode,
+    pub source: Option<Source>,
+    pub why: Why,
+}
+
+pub enum Why {
+    /// Its parent was refused or lost.
+    NoParent,
+    Refused(String),
+}
+
+/// What is kept of a batch until it is answered.
+struct Sent {
+    /// The number after its last.
+    end: u64,
+    nodes: usize,
+    /// The checks that its acknowledgement passes.
+    checks: u64,
+    /// Its parents that were looked up.
+    found_parents: FxHashSet<NodeId>,
 }
 
 pub struct Sender {
@@ -46,10 +70,19 @@ pub struct Sender {
     needs_stream: bool,
     has_unkept_refusals: bool,
     checks: u64,
+    /// A check has passed since the stream was opened. A restore or a recovery ends every stream, so from then on each
+    /// new batch that the stream takes is a check too.
+    is_vouched_for: bool,
+    /// No node from this number on has been sent.
+    sent_end: u64,
+    /// What the keeper is told once the numbering is stored.
+    news: Vec<Message>,
     batch_nodes: usize,
     closure: Option<Error>,
     /// Ids that the cluster does not know, although it did.
     lost_parents: FxHashSet<NodeId>,
+    /// The other parents of a batch that had such a one.
+    doubted_parents: FxHashSet<NodeId>,
     /// The node that the cluster has refused on its own.
     too_large: Option<(u64, Error)>,
     demand: watch::Receiver<Demand>,
@@ -71,9 +104,13 @@ impl Sender {
             needs_stream: true,
             has_unkept_refusals: false,
             checks: 0,
+            is_vouched_for: false,
+            sent_end: 0,
+            news: Vec::new(),
             batch_nodes: BATCH_NODES,
             closure: None,
             lost_parents: FxHashSet::default(),
+            doubted_parents: FxHashSet::default(),
             too_large: None,
             demand,
             keeper,
@@ -107,10 +144,13 @@ impl Sender {
         }
     }
 
-    /// Spares the next start from counting saved nodes as its backlog.
-    pub fn note_progress(&mut self) {
-        // Refusals and losses count only once they are kept and reported.
-        if !self.needs_stream && !self.has_unkept_refusals {
+    /// Spares the next start from counting saved nodes as its backlog, and from reporting these losses again.
+    pub fn note_progress(&mut self, reported_losses: RangeSet<u64>) {
+        // Refusals count only once they are kept.
+        if !self.has_unkept_refusals {
+            reported_losses
+                .into_iter()
+                .for_each(|numbers| self.numbering.notes.unreported_losses.remove(numbers));
             self.numbering.store().ok();
         }
     }
@@ -120,8 +160,20 @@ impl Sender {
     }
 
     fn close(&mut self, error: Error) {
-        self.tell(Message::TreeClosed(error.message.clone()));
+        self.tell(Message::Closure(Some(error.message.clone())));
         self.closure = Some(error);
+    }
+
+    fn reopen(&mut self) {
+        self.tell(Message::Closure(None));
+        (self.closure, self.needs_stream) = (None, true);
+    }
+
+    fn pass_checks(&mut self, checks: u64) {
+        if checks > self.checks {
+            self.checks = checks;
+            self.tell(Message::Checked(checks));
+        }
     }
 
     async fn store_numbering(&mut self) {
@@ -141,44 +193,64 @@ impl Sender {
         let (client, tree, incarnation) =
             (self.client.clone(), self.numbering.tree.clone(), self.numbering.incarnation);
         let mut in_flight = FuturesOrdered::new();
+        let (mut check, mut reopening) = (pin!(Fuse::terminated()), pin!(self.check().until_reopened()));
+        // The last check that is under way, by itself or as a batch.
+        let mut begun_checks = self.checks;
         loop {
             let demand = *self.demand.borrow_and_update();
-            let is_pausing = demand.checks > self.checks || self.needs_stream;
-            if is_pausing && in_flight.is_empty() {
+            if self.needs_stream && in_flight.is_empty() {
                 return Ok(());
             }
-            if !is_pausing && next < demand.synced && in_flight.len() < BATCHES_IN_FLIGHT {
-                let batch = self.cut(&mut reader, &mut next, demand.synced).await?;
-                let (client, tree, end) = (&client, &tree, next);
+            if !self.needs_stream && next < demand.synced && in_flight.len() < BATCHES_IN_FLIGHT {
+                let (batch, mut sent) = self.cut(&mut reader, &mut next, demand.synced).await?;
+                // An ended stream still acknowledges a batch that it has whole, so a resent one shows nothing.
+                if self.is_vouched_for && sent.nodes > 0 && sent.end > self.sent_end {
+                    (sent.checks, begun_checks) = (demand.checks, demand.checks);
+                }
+                self.sent_end = self.sent_end.max(sent.end);
+                let (client, tree) = (&client, &tree);
                 in_flight.push_back(async move {
-                    let nodes = batch.len();
-                    if nodes == 0 {
-                        return (end, nodes, Ok(()));
+                    if sent.nodes == 0 {
+                        return (sent, Ok(()));
                     }
                     let encoded = EncodedBatch::new(Format::Compact, &{ batch });
-                    (end, nodes, client.append_in(tree, incarnation, &encoded).await.map(drop))
+                    (sent, client.append_in(tree, incarnation, &encoded).await.map(drop))
                 });
                 continue;
             }
+            if demand.checks > begun_checks && check.is_terminated() {
+                begun_checks = demand.checks;
+                check.set(self.check().passes().map(move |passes| passes.then_some(demand.checks)).fuse());
+            }
             tokio::select! {
-                Some((end, nodes, outcome)) = in_flight.next() => {
+                Some((sent, outcome)) = in_flight.next() => {
                     if let Err(error) = outcome {
-                        return self.learn_from(error, nodes);
+                        return self.learn_from(error, sent);
                     }
-                    self.numbering.saved = end;
-                    self.tell(Message::Saved(end));
-                    self.metrics.saved.inc_by(nodes as u64);
+                    self.numbering.saved = sent.end;
+                    self.tell(Message::Saved(sent.end));
+                    self.pass_checks(sent.checks);
+                    self.metrics.saved.inc_by(sent.nodes as u64);
                     self.metrics.note_success();
                     self.batch_nodes = BATCH_NODES.min(self.batch_nodes + self.batch_nodes.div_ceil(8));
                 }
+                passed = &mut check => {
+                    let Some(checks) = passed else { return Ok(()) };
+                    self.is_vouched_for = true;
+                    self.pass_checks(checks);
+                    self.metrics.note_success();
+                }
+                () = &mut reopening, if self.closure.is_some() => {
+                    self.reopen();
+                    return Ok(());
+                }
                 Ok(()) = self.demand.changed() => {}
-                else => std::future::pending().await,
             }
         }
     }
 
     /// Decides what follows the failure of the oldest batch. It is an error unless the next try differs.
-    fn learn_from(&mut self, error: Error, nodes: usize) -> Result<()> {
+    fn learn_from(&mut self, error: Error, Sent { nodes, found_parents, .. }: Sent) -> Result<()> {
         match (error.code, error.parent) {
             (Code::TooLarge, _) if nodes > 1 => {
                 self.batch_nodes = nodes / 2;
@@ -188,7 +260,9 @@ impl Sender {
                 let first = self.numbering.gone().gaps(&(self.numbering.saved..u64::MAX)).next();
                 self.too_large = first.map(|numbers| (numbers.start, error));
             }
-            (Code::UnknownParent, Some(parent)) if self.lost_parents.insert(parent) => {}
+            (Code::UnknownParent, Some(parent)) if self.lost_parents.insert(parent) => {
+                self.doubted_parents = found_parents
+            }
             (Code::Closed | Code::Removed, _) => self.close(error),
             (code, _) => {
                 self.needs_stream |= matches!(code, Code::Conflict | Code::BadRequest);
@@ -199,8 +273,9 @@ impl Sender {
         Ok(())
     }
 
-    /// The next batch, which may be empty. The nodes that it passes over are refused.
-    async fn cut(&mut self, reader: &mut Reader, next: &mut u64, synced: u64) -> Result<Batch> {
+    /// The next batch, which may be empty. The nodes that it passes over go back to the keeper.
+    async fn cut(&mut self, reader: &mut Reader, next: &mut u64, synced: u64) -> Result<(Batch, Sent)> {
+        let mut found_parents = FxHashSet::default();
         let (mut batch, mut unsendable, mut bytes) = (Batch::default(), Vec::new(), 0);
         let last_id = self.numbering.streams().pop().map(|stream| stream + (limits::STREAM_IDS - 1));
         let mut read = Ok(());
@@ -214,22 +289,21 @@ impl Sender {
             if self.numbering.gone().contains(&number) {
                 continue;
             }
-            read = reader.read(number, |Numbered { node, parent, connection }| {
+            read = reader.read(number, |Numbered { node, parent, source }| {
                 bytes += node.payload.len();
+                if let Parent::Saved(id) = parent {
+                    found_parents.insert(id);
+                }
                 match self.parent_id(number, parent) {
                     Ok(parent) => {
                         batch.first_id = id.expect("an open tree has a stream") - batch.len() as u64;
                         batch.parents.push(parent);
                         batch.payloads.push_payload(node.payload());
                     }
-                    Err(cause) => {
+                    Err(why) => {
                         self.numbering.refuse(number);
                         bytes += 256;
-                        unsendable.push(Unsendable {
-                            number,
-                            connection,
-                            refusal: Refusal { line: node.to_line(), cause },
-                        });
+                        unsendable.push(Unsendable { number, node: node.into(), source, why });
                     }
                 }
             });
@@ -237,22 +311,24 @@ impl Sender {
         if !unsendable.is_empty() {
             let (kept, is_kept) = oneshot::channel();
             self.has_unkept_refusals = true;
-            self.tell(Message::Refused(unsendable, kept));
+            self.tell(Message::Unsendable(unsendable, kept));
             if is_kept.await.is_err() {
                 std::future::pending::<()>().await;
             }
             self.store_numbering().await;
             self.has_unkept_refusals = false;
         }
-        read.map(|()| batch).map_err(|error| Code::Corrupt.error(format!("cannot read the spool: {error}")))
+        read.map_err(|error| Code::Corrupt.error(format!("cannot read the spool: {error}")))?;
+        let sent = Sent { end: *next, nodes: batch.len(), checks: 0, found_parents };
+        Ok((batch, sent))
     }
 
     /// The error says why the node cannot be saved.
-    fn parent_id(&self, number: u64, parent: Parent) -> Result<Option<NodeId>, String> {
+    fn parent_id(&self, number: u64, parent: Parent) -> Result<Option<NodeId>, Why> {
         let too_large =
             self.too_large.as_ref().filter(|(refused, _)| *refused == number).map(|(_, error)| error);
         if let Some(error) = self.closure.as_ref().or(too_large) {
-            return Err(error.message.clone());
+            return Err(Why::Refused(error.message.clone()));
         }
         let id = match parent {
             Parent::None => return Ok(None),
@@ -260,32 +336,6 @@ impl Sender {
             Parent::Saved(id) => Some(id),
         };
         let id = id.filter(|id| !self.lost_parents.contains(id));
-        id.map(Some).ok_or_else(|| "its parent was refused, or the tree has lost it, as in a restore".into())
-    }
-}
-
-/// Some keys, and the nodes that each names.
-pub type Found = (Vec<String>, Result<Vec<Vec<NodeId>>>);
-
-/// Looks up the keys that the keeper asks for. A look-up that is too large is halved, so only a single key fails so.
-pub async fn find_parents(
-    client: Client,
-    tree: String,
-    mut lookups: UnboundedReceiver<Vec<String>>,
-    keeper: mpsc::Sender<Message>,
-    metrics: Arc<Metrics>,
-) {
-    while let Some(keys) = lookups.recv().await {
-        let (mut unasked, mut parts) = (vec![keys], Vec::new());
-        while let Some(mut keys) = unasked.pop() {
-            let found = client.find_keys(&tree, keys.clone()).await;
-            found.as_ref().map_or_else(|error| metrics.note_failure(error), |_| metrics.note_success());
-            if keys.len() > 1 && found.as_ref().is_err_and(|error| error.code == Code::TooLarge) {
-                unasked.extend([keys.split_off(keys.len() / 2), keys]);
-            } else {
-                parts.push((keys, found));
-            }
-        }
-        keeper.send(Message::Found(parts)).ok();
+        id.map(Some).ok_or(Why::NoParent)
     }
 }

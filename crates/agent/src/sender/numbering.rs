@@ -29,6 +29,17 @@ struct Span {
     stream: NodeId,
 }
 
+/// What follows the numbering in its record. Spools of 0.10.0 lack it.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Notes {
+    /// The saved nodes that the tree has lost since an exit status last answered for such.
+    pub unreported_losses: RangeSet<u64>,
+    /// `--accept-loss` was given since the last stream was opened.
+    pub accepts_loss: bool,
+    /// The file `window` has a slot for every node from this number on.
+    pub whole_window_from: Option<u64>,
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub struct Numbering {
     #[serde(skip)]
@@ -46,6 +57,8 @@ pub struct Numbering {
     spans: Vec<Span>,
     /// The numbers of nodes that were refused or lost.
     gone: RangeSet<u64>,
+    #[serde(skip)]
+    pub notes: Notes,
 }
 
 impl Numbering {
@@ -57,7 +70,9 @@ impl Numbering {
                 bytes => bytes?,
             };
             if let Some(body) = record::body(&bytes).filter(|_| found.is_none()) {
-                found = Some((name, postcard::from_bytes::<Numbering>(body)?));
+                let (numbering, rest) = postcard::take_from_bytes(body)?;
+                let notes = if rest.is_empty() { Notes::default() } else { postcard::from_bytes(rest)? };
+                found = Some((name, Numbering { notes, ..numbering }));
             }
         }
         ensure!(
@@ -90,7 +105,8 @@ impl Numbering {
         if oldest > 0 {
             self.gone.remove(0..oldest);
         }
-        let mut bytes = postcard::to_extend(self, vec![0; record::HEADER_BYTES]).map_err(io::Error::other)?;
+        let mut bytes = postcard::to_extend(&(&*self, &self.notes), vec![0; record::HEADER_BYTES])
+            .map_err(io::Error::other)?;
         record::seal(&mut bytes);
         bytes.resize(bytes.len().next_multiple_of(RESERVED_BYTES), 0);
         copies.iter().try_for_each(|name| {
@@ -99,8 +115,9 @@ impl Numbering {
         })
     }
 
-    /// At a start, given the numbers that the spool has.
-    pub fn resume(&mut self, spooled: Range<u64>) -> Result<()> {
+    /// At a start, given the numbers that the spool has, and those that it has withdrawn.
+    pub fn resume(&mut self, spooled: Range<u64>, withdrawn: Vec<u64>, accepts_loss: bool) -> Result<()> {
+        self.gone.extend(withdrawn.into_iter().map(|number| number..number + 1));
         // With a stream, its seal shows whether the others were saved.
         let absent = self.saved..spooled.start;
         ensure!(
@@ -110,6 +127,9 @@ impl Numbering {
         self.saved = self.saved.clamp(spooled.start, spooled.end);
         self.gone.remove(spooled.end..u64::MAX);
         self.left_at = Some(self.left_at.map_or(spooled.end, |earlier| earlier.min(spooled.end)));
+        self.notes.accepts_loss |= accepts_loss;
+        self.notes.whole_window_from =
+            Some(self.notes.whole_window_from.unwrap_or(u64::MAX).min(spooled.end));
         // Before a new node can take the number of a lost one.
         Ok(self.store()?)
     }
@@ -150,11 +170,33 @@ impl Numbering {
             .filter(|numbers| !numbers.is_empty())
     }
 
-    /// Notes that the tree lacks these, and returns those that were not known to be gone.
-    pub fn lose(&mut self, numbers: Range<u64>) -> Vec<Range<u64>> {
-        let new = if numbers.is_empty() { Vec::new() } else { self.gone.gaps(&numbers).collect() };
-        self.gone.extend(new.iter().cloned());
-        new
+    /// The numbers below `saved` that a stream has if it has ended before `next_id`.
+    pub fn saved_in(&self, stream: NodeId, next_id: NodeId) -> impl Iterator<Item = Range<u64>> {
+        let had = move |Span { numbers, first_id, .. }: &Span| {
+            numbers.start
+                ..(numbers.start + next_id.saturating_sub(*first_id)).min(numbers.end).min(self.saved)
+        };
+        self.spans
+            .iter()
+            .filter(move |span| span.stream == stream)
+            .map(had)
+            .filter(|numbers| !numbers.is_empty())
+    }
+
+    /// Notes which saved nodes the tree lacks and which it has. Returns those of each that are news.
+    pub fn revise(
+        &mut self,
+        lacked: Vec<Range<u64>>,
+        had: Vec<Range<u64>>,
+    ) -> (RangeSet<u64>, RangeSet<u64>) {
+        let lacked = lacked.iter().filter(|numbers| !numbers.is_empty());
+        let lost = RangeSet::from_iter(lacked.flat_map(|numbers| self.gone.gaps(numbers)));
+        let returned = &self.gone & &RangeSet::from_iter(had);
+        for set in [&mut self.gone, &mut self.notes.unreported_losses] {
+            set.extend(lost.iter().cloned());
+            returned.iter().for_each(|numbers| set.remove(numbers.clone()));
+        }
+        (lost, returned)
     }
 
     /// Gives this node's id to the next. No id from it on may have been sent to a stream that is still open.

@@ -1,5 +1,8 @@
 //! Ends one stream and begins the next: at each start, and whenever the cluster refuses a batch for good.
 
+use std::ops::Range;
+
+use futures::{StreamExt, TryStreamExt, stream};
 use rootline_protocol::identity::Incarnation;
 use rootline_protocol::{Code, NodeId, Result};
 
@@ -13,14 +16,19 @@ impl Sender {
         let checks = self.demand.borrow().checks;
         let incarnation = self.identify().await?;
         let was_restored = incarnation != self.numbering.incarnation;
-        // A recovery keeps the incarnation, and may take nodes from any stream.
-        let may_have_lost = was_restored || !self.has_all_saved().await?;
+        let may_have_lost = was_restored || !self.check().has_all_saved().await?;
+        if was_restored {
+            self.lost_parents.clear();
+            self.reopen();
+        }
+        self.find_lost_parents().await?;
         if self.needs_stream || may_have_lost {
             self.needs_stream = true;
             self.end_streams(may_have_lost).await?;
             self.open_stream(incarnation).await?;
         }
         self.checks = checks;
+        self.tell(Message::Identified(incarnation));
         self.tell(Message::Saved(self.numbering.saved));
         self.tell(Message::Checked(checks));
         self.metrics.note_success();
@@ -55,16 +63,17 @@ impl Sender {
         ))
     }
 
-    /// A stream has no holes, so its last node stands for all. False also if that cannot be shown, as in a pruned tree.
-    async fn has_all_saved(&self) -> Result<bool> {
-        let ids = self.numbering.last_saved_ids();
-        if ids.is_empty() {
-            return Ok(true);
+    /// Asks about them all, since finding each by a refused batch would cost a stream.
+    async fn find_lost_parents(&mut self) -> Result<()> {
+        let sender = &*self;
+        let ask = async |id| Ok((!sender.has(id).await?).then_some(id));
+        let answers = stream::iter(self.doubted_parents.clone()).map(ask).buffer_unordered(16);
+        match answers.try_collect::<Vec<_>>().await {
+            Err::<_, rootline_protocol::Error>(error) if error.is_retryable() => return Err(error),
+            lost => self.lost_parents.extend(lost.into_iter().flatten().flatten()),
         }
-        match self.client.common_ancestor(&self.numbering.tree, &ids).await {
-            Err(error) if error.is_retryable() => Err(error),
-            found => Ok(found.is_ok()),
-        }
+        self.doubted_parents.clear();
+        Ok(())
     }
 
     async fn has(&self, id: NodeId) -> Result<bool> {
@@ -75,24 +84,24 @@ impl Sender {
         }
     }
 
-    /// Moves `saved` to where the last stream has ended, and notes what the tree has lost before that.
+    /// Moves `saved` to where the last stream has ended, and notes what the tree has lost or got back before that.
     async fn end_streams(&mut self, mut may_have_lost: bool) -> Result<()> {
         let mut streams = self.numbering.streams();
-        let mut lost = Vec::new();
-        if let Some(last) = streams.pop() {
-            let next_id = self.seal(last).await?;
-            let end = self.numbering.unsaved(last, next_id).next().expect("the last span has no end").start;
-            // The stream has more than the spool only if the disk has lost synced writes.
-            let end = end.min(self.numbering.left_at.unwrap_or(u64::MAX));
-            may_have_lost |= end < self.numbering.saved;
-            lost.push(end..self.numbering.saved);
-            self.numbering.saved = self.numbering.saved.max(end);
-        }
+        let Some(last) = streams.pop() else { return Ok(()) };
+        let next_id = self.seal(last).await?;
+        let end = self.end_of(last, next_id)?;
+        may_have_lost |= end < self.numbering.saved;
+        let mut lacked = vec![Range { start: end, end: self.numbering.saved }];
+        let mut had =
+            Vec::from_iter(self.numbering.saved_in(last, next_id).map(|it| it.start..it.end.min(end)));
+        had.retain(|numbers| !numbers.is_empty());
         for stream in streams.into_iter().filter(|_| may_have_lost) {
             let next_id = self.seal(stream).await?;
-            lost.extend(self.numbering.unsaved(stream, next_id));
+            lacked.extend(self.numbering.unsaved(stream, next_id));
+            had.extend(self.numbering.saved_in(stream, next_id));
         }
-        let lost = Vec::from_iter(lost.into_iter().flat_map(|numbers| self.numbering.lose(numbers)));
+        self.numbering.saved = self.numbering.saved.max(end);
+        let (lost, returned) = self.numbering.revise(lacked, had);
         let count: u64 = lost.iter().map(|numbers| numbers.end - numbers.start).sum();
         if count > 0 {
             self.metrics.lost.inc_by(count);
@@ -100,8 +109,35 @@ impl Sender {
                 "warning: the tree has gone back, and lacks {count} saved nodes; send their lines again"
             ));
         }
-        lost.into_iter().for_each(|numbers| self.tell(Message::Lost(numbers)));
+        if !lost.is_empty() || !returned.is_empty() {
+            self.news.push(Message::Restored { lost, returned });
+        }
+        if !self.news.is_empty() {
+            // The keeper takes lost lines anew. So no later start may take the old ones for unsent.
+            self.store_numbering().await;
+            std::mem::take(&mut self.news).into_iter().for_each(|message| self.tell(message));
+        }
         Ok(())
+    }
+
+    /// The first number that the last stream lacks. It has more than the spool had only if the spool has lost some.
+    fn end_of(&self, last: NodeId, next_id: NodeId) -> Result<u64> {
+        let numbering = &self.numbering;
+        let end = numbering.unsaved(last, next_id).next().expect("the last span has no end").start;
+        let Some(left_at) = numbering.left_at.filter(|&left_at| left_at < end) else { return Ok(end) };
+        if numbering.gone().gaps(&(left_at..end)).next().is_some() {
+            let loss = format!(
+                "the spool {} has gone back, as to an older copy: the tree has nodes from it that it lacks",
+                numbering.folder.display()
+            );
+            if !numbering.notes.accepts_loss {
+                return Err(
+                    Code::Conflict.error(format!("{loss}. Put the newest copy back, or see --accept-loss"))
+                );
+            }
+            note(format_args!("warning: {loss}"));
+        }
+        Ok(left_at)
     }
 
     /// The first id that the stream lacks and always will.
@@ -119,7 +155,7 @@ impl Sender {
             match self.client.open_stream(&self.numbering.tree).await {
                 Ok(stream) => {
                     self.numbering.assign(self.numbering.saved, stream, stream);
-                    self.numbering.left_at = None;
+                    (self.numbering.left_at, self.numbering.notes.accepts_loss) = (None, false);
                 }
                 Err(error) if matches!(error.code, Code::Closed | Code::Removed) => self.close(error),
                 Err(error) => return Err(error),
@@ -127,7 +163,7 @@ impl Sender {
         }
         self.numbering.incarnation = incarnation;
         self.store_numbering().await;
-        self.needs_stream = false;
+        (self.needs_stream, self.is_vouched_for) = (false, false);
         Ok(())
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! A segment is added once its name is synced, and taken out before it is removed. A length is noted once it is synced,
 //! and before any wait confirms it. The index's two files are overwritten in turn, which needs no room on the disk. So a
-//! crash can tear only a change that nothing relies on yet. They are made first, so a spool without them has lost them.
+//! crash can tear only a change that nothing relies on yet. Both have what a wait confirms, so damage to one hides no
+//! loss. They are made first, so a spool without them has lost them.
 
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -18,7 +19,7 @@ use super::{open_file, record, sync_folder};
 const FILES: [&str; 2] = ["index.0", "index.1"];
 const RESERVED_BYTES: usize = 4 << 10;
 
-#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Contents {
     segments: RangeSet<u64>,
     /// Of all but the last. A sum keeps the index within its room.
@@ -77,13 +78,16 @@ pub struct Index {
     /// Of the last change that is synced. It lies in the file of its parity.
     version: u64,
     stored: Contents,
+    /// Both files have it.
+    is_mirrored: bool,
 }
 
 impl Index {
     /// Writes both files anew.
     pub fn create(folder: &Path, contents: Contents) -> io::Result<Index> {
         let version = read(folder)?.map_or(0, |(version, _)| version);
-        let mut index = Index { folder: folder.into(), version, stored: Contents::default() };
+        let mut index =
+            Index { folder: folder.into(), version, stored: Contents::default(), is_mirrored: true };
         FILES.iter().try_for_each(|_| index.write(&contents))?;
         sync_folder(folder)?;
         Ok(Index { stored: contents, ..index })
@@ -92,7 +96,15 @@ impl Index {
     pub fn store(&mut self, contents: Contents) -> io::Result<()> {
         if contents != self.stored {
             self.write(&contents)?;
-            self.stored = contents;
+            (self.stored, self.is_mirrored) = (contents, false);
+        }
+        Ok(())
+    }
+
+    pub fn mirror(&mut self) -> io::Result<()> {
+        if !self.is_mirrored {
+            self.write(&self.stored.clone())?;
+            self.is_mirrored = true;
         }
         Ok(())
     }

@@ -44,6 +44,13 @@ pub fn sync_folder(folder: &Path) -> io::Result<()> {
     File::open(folder)?.sync_all()
 }
 
+/// Every loss that a start finds stops the agent, unless the user has accepted it.
+pub fn judge_loss(loss: anyhow::Error, is_accepted: bool) -> Result<()> {
+    ensure!(is_accepted, "{loss:#}, and nothing was changed. Put it back, or see --accept-loss");
+    note(format_args!("warning: the spool has lost something: {loss:#}"));
+    Ok(())
+}
+
 pub fn has_had_segments(folder: &Path) -> io::Result<bool> {
     Ok(!list(folder)?.is_empty() || index::names_segments(folder)?)
 }
@@ -94,12 +101,13 @@ struct Segments {
     homes: FxHashMap<u64, u64>,
 }
 
-/// An entry's ticket, and whether its node is parked after it.
-fn parking(entry: &Entry) -> Option<(u64, bool)> {
+/// An entry's ticket, and whether its line is parked after it. A repeat counts as parked here.
+pub fn parking(entry: &Entry) -> Option<(u64, bool)> {
     match *entry {
         Entry::Numbered { ticket, .. } => ticket.map(|ticket| (ticket, false)),
-        Entry::Parked { ticket, .. } => Some((ticket, true)),
-        Entry::Refused { ticket } => Some((ticket, false)),
+        Entry::Parked { ticket, .. } | Entry::Repeat { ticket, .. } => Some((ticket, true)),
+        Entry::Struck { ticket } => Some((ticket, false)),
+        Entry::Withdrawn { .. } => None,
     }
 }
 
@@ -143,6 +151,9 @@ pub struct Spool {
     /// The record that the next commit writes.
     pending: Vec<u8>,
     pending_parkings: Vec<(u64, bool)>,
+    /// The tickets that it strikes as needless.
+    needless: Vec<u64>,
+    is_withdrawing: bool,
     /// The nodes below this number are synced.
     pub synced: u64,
     pub next_number: u64,
@@ -188,11 +199,7 @@ impl Spool {
             let segment = segments.last().1;
             (segment.bytes, segment.numbers.end) = (whole, number);
         }
-        match index::check(folder, segments.lengths()) {
-            Err(loss) if accepts_loss => note(format_args!("warning: the spool may lack nodes: {loss:#}")),
-            Err(loss) => bail!("{loss:#}, and nothing was changed. Put it back, or see --accept-loss"),
-            Ok(()) => {}
-        }
+        index::check(folder, segments.lengths()).or_else(|loss| judge_loss(loss, accepts_loss))?;
         if names.is_empty() {
             names.push(Name { index: 0, first: 0 });
             segments.add(names[0]);
@@ -217,6 +224,8 @@ impl Spool {
             successor: None,
             pending: vec![0; HEADER_BYTES],
             pending_parkings: Vec::new(),
+            needless: Vec::new(),
+            is_withdrawing: false,
             synced,
             next_number: synced,
         })
@@ -241,7 +250,31 @@ impl Spool {
     pub fn push(&mut self, entry: &Entry) {
         postcard::to_io(entry, &mut self.pending).expect("a vector takes all");
         self.pending_parkings.extend(parking(entry));
+        self.is_withdrawing |= matches!(entry, Entry::Withdrawn { .. });
         self.next_number += u64::from(matches!(entry, Entry::Numbered { .. }));
+    }
+
+    /// Whether the next commit has the only copy of a withdrawn node that will stay.
+    pub fn is_withdrawing(&self) -> bool {
+        self.is_withdrawing
+    }
+
+    /// For a repeat whose node the tree has.
+    pub fn strike_needless(&mut self, ticket: u64) {
+        self.push(&Entry::Struck { ticket });
+        self.needless.push(ticket);
+    }
+
+    /// Lets needless repeats go before their strikes are synced, for which a full disk has no room.
+    pub fn free_needless(&mut self) {
+        for home in self.needless.drain(..).filter_map(|ticket| self.segments.homes.remove(&ticket)) {
+            self.segments.by_index.get_mut(&home).expect("it had a parked node").parked -= 1;
+        }
+    }
+
+    /// Must follow a commit before a wait confirms it.
+    pub fn confirm(&mut self) -> io::Result<()> {
+        self.index.mirror()
     }
 
     /// Syncs what was pushed. After an error all of it is written again, since a failed sync may forget its pages.
@@ -268,6 +301,8 @@ impl Spool {
         self.bytes += self.pending.len() as u64;
         (segment.numbers.end, self.synced) = (self.next_number, self.next_number);
         self.pending_parkings.drain(..).for_each(|parking| self.segments.note_parking(parking));
+        self.needless.clear();
+        self.is_withdrawing = false;
         self.pending.truncate(HEADER_BYTES);
         self.pending.shrink_to(SEGMENT_BYTES as usize);
         Ok(())
@@ -335,7 +370,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let node = Node { parent_key: Some("parent"), payload: &[] };
         let parked = |ticket| Entry::Parked { node, ticket };
-        let numbered = Entry::Numbered { node, parent: Parent::Saved(7), ticket: Some(0), connection: None };
+        let numbered = Entry::Numbered { node, parent: Parent::Saved(7), ticket: Some(0), source: None };
         create(folder.path()).unwrap();
         let mut spool = Spool::open(folder.path(), 1 << 20, false, |_, _| {}).unwrap();
         // Returns the segments that are left, and the tickets that a restart would find parked.
@@ -349,6 +384,6 @@ mod tests {
         assert_eq!(write_segment(&[parked(0), parked(1)]), (vec![0, 1], [0, 1].into()));
         assert_eq!(write_segment(&[numbered]), (vec![0, 1, 2], [1].into()));
         assert_eq!(write_segment(&[parked(1)]), (vec![2, 3], [1].into()));
-        assert_eq!(write_segment(&[Entry::Refused { ticket: 1 }]), (vec![4], [].into()));
+        assert_eq!(write_segment(&[Entry::Struck { ticket: 1 }]), (vec![4], [].into()));
     }
 }

@@ -4,13 +4,13 @@ use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use super::record::{self, Entry, HEADER_BYTES, Parent};
+use super::record::{self, Entry, HEADER_BYTES, Parent, Source};
 use crate::line::Node;
 
 pub struct Numbered<'a> {
     pub node: Node<'a>,
     pub parent: Parent,
-    pub connection: Option<u64>,
+    pub source: Option<Source>,
 }
 
 pub struct Reader {
@@ -46,10 +46,10 @@ impl Reader {
             let mut rest = &self.record[self.offset..];
             let entry = record::take_entry(&mut rest)?;
             self.offset = self.record.len() - rest.len();
-            if let Entry::Numbered { node, parent, connection, .. } = entry {
+            if let Entry::Numbered { node, parent, source, .. } = entry {
                 self.number += 1;
                 if self.number > number {
-                    return Ok(visit(Numbered { node, parent, connection }));
+                    return Ok(visit(Numbered { node, parent, source }));
                 }
             }
         }

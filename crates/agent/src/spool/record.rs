@@ -26,7 +26,30 @@ pub enum Parent {
     Saved(NodeId),
 }
 
-/// A *ticket* names a node while it is parked, that is, while it waits for its parent.
+/// Where a line came from: its connection, and how many waits that had sent before it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(from = "u128", into = "u128")]
+pub struct Source {
+    pub connection: u64,
+    pub stretch: u32,
+}
+
+// It is stored as one integer, which means nothing after a restart.
+impl From<u128> for Source {
+    fn from(both: u128) -> Source {
+        Source { connection: (both >> u32::BITS) as u64, stretch: both as u32 }
+    }
+}
+
+impl From<Source> for u128 {
+    fn from(Source { connection, stretch }: Source) -> u128 {
+        u128::from(connection) << u32::BITS | u128::from(stretch)
+    }
+}
+
+/// A *ticket* names a line while it has no number: a parked node, which waits for its parent, or a repeat.
+///
+/// New variants go last, since older spools must still be read.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub enum Entry<'a> {
     /// It has the next number.
@@ -35,14 +58,25 @@ pub enum Entry<'a> {
         node: Node<'a>,
         parent: Parent,
         ticket: Option<u64>,
-        connection: Option<u64>,
+        source: Option<Source>,
     },
     Parked {
         node: Node<'a>,
         ticket: u64,
     },
-    Refused {
+    /// The line is refused, needless, or taken anew in this same record.
+    Struck {
         ticket: u64,
+    },
+    /// A line that repeats the node with this number.
+    Repeat {
+        node: Node<'a>,
+        ticket: u64,
+        number: u64,
+    },
+    /// The node with this number is never to be sent, since it is taken anew in this same record.
+    Withdrawn {
+        number: u64,
     },
 }
 

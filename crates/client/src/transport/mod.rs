@@ -172,6 +172,10 @@ impl Transport {
         }
     }
 
+    pub fn note_answer(&self) {
+        self.router.cluster.note_answer();
+    }
+
     /// How many were given.
     pub fn urls(&self) -> usize {
         self.router.cluster.given.len()

@@ -1,5 +1,5 @@
 //! Workers on two machines record a seeded tree, while their agents are killed, lose power and run out of disk, and
-//! the cluster goes away. The tree must then equal the record. `ROOTLINE_AGENT_SEED` picks another seed.
+//! the cluster goes away. The tree must then equal the record.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -105,8 +105,7 @@ async fn harm(agent: &mut Agent, mut random: StdRng) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_tree_equals_the_record_after_kills_power_losses_full_disks_and_outages() {
-    let seed = std::env::var("ROOTLINE_AGENT_SEED").map_or(1, |seed| seed.parse().unwrap());
-    let (mut world, mut random) = (world().await, StdRng::seed_from_u64(seed));
+    let (mut world, mut random) = (world().await, StdRng::seed_from_u64(seed()));
     // The window holds a spell's nodes of one machine, which is all that is ever sent again.
     let window = (ROUNDS * MOST_LINES * WORKERS / 2).to_string();
     let options = ["--spool-size", "2MiB", "--window", &window, "--retry-for", "1"];

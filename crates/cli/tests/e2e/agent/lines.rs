@@ -63,6 +63,7 @@ async fn a_lineage_that_hops_between_machines_outlasts_the_wait_for_a_parent() {
         remote.send(&hop[..1], "saved").await;
     }
     local.fails(&[], "\"nobody\" has not come").await;
+    here.until("backlog_nodes", 1).await;
     assert_tree(&world, &lines).await;
 }
 
@@ -78,7 +79,7 @@ async fn a_key_that_names_too_many_nodes_fails_no_other_parent() {
     writer.close().await.unwrap();
     // The first look-up may have only the first key, and the next then has the others.
     let lines = [line("a", Some("remote-0")), line("refused", Some("common")), line("b", Some("remote-1"))];
-    let ended = pipe(&world, text_of(&lines), &["--parent-wait", "0s"]).await;
+    let ended = pipe(&world, text_of(&lines), &["--parent-wait", "0s", "--refuse-overdue"]).await;
     let kept = refused(&world.dir.path().join("piped"));
     assert_eq!((ended.code, kept.len()), (Some(1), 1), "{kept:?}");
     assert!(kept[0]["error"].as_str().unwrap().contains("\"common\" cannot be looked up"), "{kept:?}");
@@ -92,7 +93,7 @@ async fn a_refused_token_shows_no_lack_of_a_parent() {
     let mut world = world().await;
     let lines = [line("remote", None), line("local", None), line("child", Some("remote"))];
     assert_eq!(pipe(&world, text_of(&lines[..1]), &[]).await.code, Some(0));
-    let agent = Agent::start(&world, "spool", &["--parent-wait", "0s"]).await;
+    let agent = Agent::start(&world, "spool", &["--parent-wait", "0s", "--refuse-overdue"]).await;
     let mut worker = agent.worker().await;
     worker.send(&lines[1..2], "saved").await;
 
@@ -114,7 +115,7 @@ async fn a_refused_token_shows_no_lack_of_a_parent() {
 #[tokio::test]
 async fn each_refusal_fails_its_own_workers_next_wait_and_is_kept() {
     let world = world().await;
-    let mut agent = Agent::start(&world, "spool", &["--parent-wait", "1s"]).await;
+    let mut agent = Agent::start(&world, "spool", &["--parent-wait", "1s", "--refuse-overdue"]).await;
     let (mut worker, mut other) = (agent.worker().await, agent.worker().await);
     let mut saved = vec![line("root", None), line("twin", None), line("twin", None)];
     worker.send(&saved[..1], "saved").await;
@@ -210,15 +211,46 @@ async fn a_closed_tree_refuses_exactly_what_it_lacks() {
 }
 
 #[tokio::test]
-async fn a_worker_whose_parent_never_comes_holds_up_no_other() {
+async fn each_of_two_waits_in_flight_reports_its_own_refusals() {
     let world = world().await;
-    let agent = Agent::start(&world, "spool", &["--spool-size", "16MiB", "--parent-wait", "1h"]).await;
-    let (mut stuck, mut other) = (agent.worker().await, agent.worker().await);
-    let (orphans, others) = (chain("a", 3000, 10_000), chain("b", 4000, 10_000));
-    tokio::join!(stuck.send(&orphans[1..], "saved"), async {
-        agent.until("blocked_connections", 1).await;
-        other.send(&others, "saved").await;
-        other.send(&orphans[..1], "saved").await;
-    });
-    assert_tree(&world, &[orphans, others].concat()).await;
+    let agent = Agent::start(&world, "spool", &[]).await;
+    let mut worker = agent.worker().await;
+    worker.send(&[line("root", None)], "saved").await;
+    world.program().ok(&["close", "t"]).await;
+    // The first line gets its number last.
+    let (wait, root) = (json!({"wait": "saved"}), Some("root"));
+    let lines =
+        [line("child", Some("parent")), wait.clone(), line("other", root), line("parent", root), wait];
+    worker.write(text_of(&lines)).await;
+    for refusals in [1, 2] {
+        assert_eq!(worker.answer().await.unwrap()["refused"], refusals);
+    }
+}
+
+#[tokio::test]
+async fn a_late_parent_fails_the_wait_and_only_the_user_gives_its_children_up() {
+    let world = world().await;
+    let mut agent = Agent::start(&world, "piped", &["--parent-wait", "0s"]).await;
+    let mut worker = agent.worker().await;
+    let lines = [line("child", Some("late")), line("late", None)];
+    let answer = worker.try_send(&lines[..1], "saved").await.unwrap();
+    assert!(
+        answer["refused"] == 0 && answer["error"].as_str().unwrap().contains("\"late\" has not come"),
+        "{answer}"
+    );
+    worker.send(&lines[1..], "saved").await;
+
+    let zeros = json!({"kind": "memory", "time": 1, "body_base64": "A".repeat(4 << 20)});
+    let stray = json!({"key": "stray", "parent_key": "typo", "events": [zeros, zeros]});
+    worker.send(std::slice::from_ref(&stray), "spooled").await;
+    agent.end(Signal::SIGKILL).await;
+    let ended = pipe(&world, "", &["--parent-wait", "0s"]).await;
+    assert!(ended.code == Some(75) && ended.stderr.contains("such as \"typo\""), "{}", ended.stderr);
+    assert!(refused(&agent.spool).is_empty());
+    for status in [1, 0] {
+        assert_eq!(pipe(&world, "", &["--parent-wait", "0s", "--refuse-overdue"]).await.code, Some(status));
+    }
+    // As text it would be too long to be sent again.
+    assert!(refused(&agent.spool)[0]["line"].as_str().unwrap().len() == stray.to_string().len());
+    assert_tree(&world, &lines).await;
 }

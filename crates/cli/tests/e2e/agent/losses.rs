@@ -1,43 +1,7 @@
 //! The store goes back to an older copy, and no wait or exit status may call what it has lost saved.
 
-use bytes::Bytes;
-
+use super::restores::*;
 use super::*;
-
-/// The store's objects, by their paths at the stand-in.
-async fn objects(world: &World) -> BTreeMap<String, Bytes> {
-    let (store, url) = (world.store(), world.cluster.bucket().store);
-    let bucket = url.split('/').nth(2).unwrap();
-    let listing = store.send(store.request("GET", &format!("/{bucket}?list-type=2"))).await.text();
-    let mut objects = BTreeMap::new();
-    for rest in listing.split("<Key>").skip(1) {
-        let path = format!("/{bucket}/{}", rest.split_once('<').unwrap().0);
-        objects.insert(path.clone(), store.send(store.request("GET", &path)).await.body);
-    }
-    assert!(!objects.is_empty(), "{listing}");
-    objects
-}
-
-async fn copy_of_the_store(world: &mut World) -> BTreeMap<String, Bytes> {
-    begin_outage(world).await;
-    let copy = objects(world).await;
-    end_outage(world).await;
-    copy
-}
-
-async fn fail_over_to(world: &mut World, copy: BTreeMap<String, Bytes>) {
-    begin_outage(world).await;
-    let (store, bucket) = (world.store(), world.cluster.bucket());
-    for path in objects(world).await.keys() {
-        store.send(store.request("DELETE", path)).await;
-    }
-    for (path, bytes) in copy {
-        store.send(store.request("PUT", &path).body(bytes)).await.assert_ok();
-    }
-    let recover = ["recover", "--failover", "--store", &bucket.store, "--endpoint", &bucket.endpoint];
-    succeed(world.program().command(&recover).envs(bucket.credentials())).await;
-    end_outage(world).await;
-}
 
 /// The agent's last stream has no node, so its end shows no loss.
 #[tokio::test]
@@ -71,4 +35,92 @@ async fn a_wait_fails_if_the_agent_knows_that_its_lines_are_lost() {
     worker.fails(&[], "gone back").await;
     worker.send(&lines[1..2], "saved").await;
     assert_tree(&world, &lines).await;
+}
+
+/// An idle agent, whose first line the tree has, and whose other lines a failover has taken.
+async fn after_a_loss(world: &mut World, lines: &[Value]) -> (Agent, Worker) {
+    let agent = Agent::start(world, "spool", &[]).await;
+    let mut worker = agent.worker().await;
+    worker.send(&lines[..1], "saved").await;
+    let copy = copy_of_the_store(world).await;
+    worker.send(&lines[1..], "spooled").await;
+    agent.until("backlog_nodes", 0).await;
+    fail_over_to(world, copy).await;
+    (agent, worker)
+}
+
+#[tokio::test]
+async fn an_idle_agent_confirms_no_lost_line_and_its_exit_status_reports_the_loss_even_after_a_kill() {
+    let (mut world, lines) = (world().await, chain("a", 3, 1));
+    let (mut agent, mut worker) = after_a_loss(&mut world, &lines).await;
+    worker.fails(&[], "gone back").await;
+    agent.end(Signal::SIGKILL).await;
+    for status in [1, 0] {
+        agent.run().await;
+        assert_eq!(agent.end(Signal::SIGTERM).await, Some(status), "{}", agent.log());
+    }
+}
+
+/// The agent learns of the loss only after it has spooled them, and has been restarted.
+#[tokio::test]
+async fn lost_lines_that_are_sent_again_are_saved_with_their_new_descendants() {
+    let (mut world, mut lines) = (world().await, chain("a", 3, 1));
+    let (mut agent, mut worker) = after_a_loss(&mut world, &lines).await;
+    assert_eq!(agent.metric("lost_nodes_total").await, 0);
+    begin_outage(&mut world).await;
+    lines.extend([line("child", Some("a-2")), json!({"key": null, "parent_key": "child", "events": []})]);
+    worker.send(&lines, "spooled").await;
+    assert_eq!(agent.end(Signal::SIGTERM).await, Some(75));
+    agent.run().await;
+    end_outage(&mut world).await;
+    agent.worker().await.send(&[], "saved").await;
+    agent.until("backlog_nodes", 0).await;
+    assert_eq!(
+        (agent.end(Signal::SIGTERM).await, refused(&agent.spool)),
+        (Some(0), vec![]),
+        "{}",
+        agent.log()
+    );
+    assert_tree(&world, &lines).await;
+}
+
+#[tokio::test]
+async fn a_stop_without_the_cluster_does_not_say_that_all_is_saved() {
+    let mut world = world().await;
+    let mut agent = Agent::start(&world, "spool", &[]).await;
+    agent.worker().await.send(&[line("a", None)], "saved").await;
+    begin_outage(&mut world).await;
+    assert_eq!(agent.end(Signal::SIGTERM).await, Some(75), "{}", agent.log());
+}
+
+#[tokio::test]
+async fn lines_that_a_second_restore_brings_back_are_repeats_again() {
+    let (mut world, lines) = (world().await, chain("a", 4, 1));
+    let mut agent = Agent::start(&world, "spool", &[]).await;
+    let (mut worker, mut copies) = (agent.worker().await, Vec::new());
+    for some in [&lines[..1], &lines[1..3]] {
+        worker.send(some, "saved").await;
+        copies.push(copy_of_the_store(&mut world).await);
+    }
+    for copy in copies {
+        fail_over_to(&mut world, copy).await;
+        worker.send(&[], "saved").await;
+        worker.send(&lines[..2], "saved").await;
+    }
+    agent.end(Signal::SIGKILL).await;
+    agent.run().await;
+    agent.worker().await.send(&lines, "saved").await;
+    assert_tree(&world, &lines).await;
+}
+
+#[tokio::test]
+async fn no_parent_is_taken_from_another_tree_of_the_same_name() {
+    let world = world().await;
+    let agent = Agent::start(&world, "spool", &[]).await;
+    let mut worker = agent.worker().await;
+    worker.send(&[line("a", None)], "saved").await;
+    world.program().ok(&["drop", "t", "--yes"]).await;
+    assert_eq!(pipe(&world, text_of(&[line("foreign", None)]), &[]).await.code, Some(0));
+    worker.fails(&[line("b", Some("foreign"))], "belongs to an earlier tree").await;
+    assert_eq!(agent.metric("waiting_nodes").await, 1);
 }

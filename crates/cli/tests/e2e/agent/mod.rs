@@ -1,9 +1,12 @@
 //! `rootline agent`, as its workers and its operator see it.
 
+mod answers;
 mod examples;
 mod faults;
+mod limits;
 mod lines;
 mod losses;
+mod restores;
 mod spools;
 
 use std::collections::BTreeMap;
@@ -23,6 +26,11 @@ use tokio::time::timeout;
 use crate::support::{Ended, Http, PATIENCE, World, eventually};
 
 const CRATES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/..");
+
+/// `ROOTLINE_AGENT_SEED` picks another.
+fn seed() -> u64 {
+    std::env::var("ROOTLINE_AGENT_SEED").map_or(1, |seed| seed.parse().unwrap())
+}
 
 async fn world() -> World {
     World::with(|config| (config.ingest, config.query, config.compact) = (1, 0, 0)).await

@@ -327,3 +327,103 @@ async fn after_a_restore_only_the_children_of_lost_nodes_are_refused() {
     worker.send(&lines, "saved").await;
     assert_tree(&world, &lines).await;
 }
+
+fn copy_spool(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for file in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), to.join(file.file_name())).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_spool_that_has_gone_back_behind_its_stream_stops_the_agent() {
+    let (world, lines) = (world().await, chain("a", 3, 1));
+    let (mut agent, copy) = (Agent::start(&world, "piped", &[]).await, world.dir.path().join("copy"));
+    agent.worker().await.send(&lines[..1], "saved").await;
+    copy_spool(&agent.spool, &copy);
+    agent.worker().await.send(&lines[1..2], "saved").await;
+    agent.end(Signal::SIGKILL).await;
+    copy_spool(&copy, &agent.spool);
+    for _ in 0..2 {
+        assert_stops(&world, "has gone back").await;
+    }
+    assert_eq!(pipe(&world, text_of(&lines[2..]), &["--accept-loss"]).await.code, Some(0));
+    assert_eq!(pipe(&world, "", &[]).await.code, Some(0));
+    assert_tree(&world, &lines).await;
+}
+
+#[tokio::test]
+async fn a_window_that_lacks_keys_stops_the_agent() {
+    let (world, lines) = (world().await, chain("a", 3, 140_000));
+    // Each fills a file, which is removed in its turn.
+    for line in lines.chunks(1) {
+        assert_eq!(pipe(&world, text_of(line), &["--spool-size", "1MiB"]).await.code, Some(0));
+    }
+    let path = world.dir.path().join("piped/window");
+    let whole = fs::read(&path).unwrap();
+    fs::remove_file(&path).unwrap();
+    for _ in 0..2 {
+        assert_stops(&world, "window is missing").await;
+    }
+    for bytes in [whole[..32].to_vec(), [&[!whole[0]], &whole[1..]].concat(), vec![0; whole.len()]] {
+        fs::write(&path, bytes).unwrap();
+        assert_stops(&world, "window is cut off or damaged").await;
+    }
+    for options in [&["--accept-loss"][..], &[]] {
+        assert_eq!(pipe(&world, "", options).await.code, Some(0));
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_last_record_shows_although_either_index_is_damaged_too() {
+    let (mut world, lines) = (world().await, chain("a", 2, 1));
+    let (path, whole, _) = two_unsaved_records(&mut world, &lines).await;
+    fs::write(&path, &whole[..whole.len() - 1]).unwrap();
+    for index in INDEX.map(|name| path.with_file_name(name)) {
+        let sound = fs::read(&index).unwrap();
+        fs::write(&index, [0; 4096]).unwrap();
+        assert_stops(&world, "is cut off or damaged").await;
+        fs::write(&index, sound).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_spool_that_has_reached_its_tree_starts_behind_a_gateway_without_nodes() {
+    let (world, lines) = (world().await, chain("a", 2, 1));
+    assert_eq!(pipe(&world, text_of(&lines[..1]), &[]).await.code, Some(0));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, axum::Router::new()).into_future());
+    let mut agent = Agent::start(&world, "piped", &["--url", &url]).await;
+    agent.worker().await.send(&lines[1..], "spooled").await;
+    agent.end(Signal::SIGKILL).await;
+    world.program().fails(&["agent", "t", "--spool", "new", "--url", &url], 1, &["404"]).await;
+}
+
+/// `unsent` has never reached a cluster, and has struck a circle. `in-use` has had two streams, and has removed a file
+/// with the node `old` and one without a key.
+#[tokio::test]
+async fn spools_of_0_10_0_open_whole() {
+    let mut world = world().await;
+    for name in ["unsent", "in-use"] {
+        let fixtures = Path::new(CRATES).join("cli/tests/e2e/agent/spools-0.10.0");
+        copy_spool(&fixtures.join(name), &world.dir.path().join(name));
+    }
+    let mut agent = Agent::start(&world, "unsent", &["--window", "16"]).await;
+    let late = line("late", None);
+    agent.worker().await.send(&[line("root", None), late.clone()], "saved").await;
+    assert_eq!(agent.end(Signal::SIGTERM).await, Some(0), "{}", agent.log());
+    let below = [("parent", "root"), ("child", "parent"), ("waits", "late")]
+        .map(|(key, parent)| line(key, Some(parent)));
+    assert_tree(&world, &[&[line("root", None), late][..], &below].concat()).await;
+
+    begin_outage(&mut world).await;
+    let mut agent = Agent::new(&world, "in-use", &["--window", "16"]);
+    for _ in 0..2 {
+        agent.run().await;
+        let others = ["old", "saved", "unsaved", "waits"].map(|key| json!({"key": key}));
+        assert_eq!(agent.worker().await.try_send(&others, "spooled").await.unwrap()["refused"], 4);
+        agent.until("backlog_nodes", 2).await;
+        agent.end(Signal::SIGKILL).await;
+    }
+}

@@ -1,0 +1,75 @@
+//! Blocks the connections that add to a burden which is past its limit, and no others.
+
+use std::ops::Range;
+
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::Keeper;
+use crate::note;
+
+/// The memory for parked nodes and repeats.
+const KEPT_BYTES: usize = 256 << 20;
+
+/// Why a connection is blocked.
+#[derive(Default)]
+pub struct Hold {
+    /// Its lines that were kept past the limit, and still are, have their tickets in here.
+    tickets: Vec<Range<u64>>,
+    has_refusals: bool,
+    /// A connection that has closed keeps its place, which bounds what such can add.
+    pub place: Option<OwnedSemaphorePermit>,
+}
+
+impl Hold {
+    pub fn is_for_kept_lines(&self) -> bool {
+        !self.tickets.is_empty()
+    }
+}
+
+impl Keeper {
+    fn keeps_too_much(&self) -> bool {
+        let burden = self.parked.burden.and(self.repeats.burden);
+        burden.memory() > KEPT_BYTES || burden.spooled_bytes() > self.spool_limit / 2
+    }
+
+    fn has_too_many_refusals(&self) -> bool {
+        self.refusals.bytes() > self.spool_limit
+    }
+
+    /// For a connection whose latest lines got these tickets, and may have had refusals.
+    pub(super) fn hold_if_burdensome(&mut self, from: u64, tickets: Range<u64>, has_refusals: bool) {
+        let tickets = Some(tickets).filter(|tickets| !tickets.is_empty() && self.keeps_too_much());
+        let has_refusals = has_refusals && self.has_too_many_refusals();
+        if tickets.is_none() && !has_refusals {
+            return;
+        }
+        if self.held.is_empty() && (has_refusals || self.parked.len() > 0) {
+            let cause =
+                if has_refusals { "refused.jsonl is full" } else { "too many lines wait for parents" };
+            note(format_args!("warning: a worker is blocked, since {cause}"));
+        }
+        self.connections[&from].hold.send_replace(true);
+        let hold = self.held.entry(from).or_default();
+        hold.tickets.extend(tickets);
+        hold.has_refusals |= has_refusals;
+    }
+
+    pub(super) fn end_holds(&mut self) {
+        if self.held.is_empty() {
+            return;
+        }
+        let (keeps_too_much, has_too_many_refusals) = (self.keeps_too_much(), self.has_too_many_refusals());
+        let is_kept =
+            |ticket| self.parked.get(ticket).is_some() || self.repeats.by_ticket.contains_key(&ticket);
+        self.held.retain(|from, hold| {
+            hold.has_refusals &= has_too_many_refusals;
+            hold.tickets.retain_mut(|tickets| {
+                tickets.start = tickets.clone().find(|&ticket| is_kept(ticket)).unwrap_or(tickets.end);
+                keeps_too_much && !tickets.is_empty()
+            });
+            let goes_on = hold.has_refusals || hold.is_for_kept_lines();
+            self.connections.get(from).filter(|_| !goes_on).map(|it| it.hold.send_replace(false));
+            goes_on
+        });
+    }
+}
