@@ -1,10 +1,9 @@
 """A lineage that hops between two agents at each node is spooled whole, as after an outage. Each hop needs a look-up, and the
-pause between look-ups grows to a second.
+pause between look-ups must not grow to a second.
 
 Expected: 60 nodes are saved in 15 s. --control gives them all to one agent.
 """
 
-# Open: After an outage, a lineage that hops between machines catches up at about one hop a second.
 # By hand: it times the agents
 
 from rig import *

@@ -5,6 +5,7 @@ use std::ops::Range;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::Keeper;
+use super::parked::Burden;
 use crate::note;
 
 /// The memory for parked nodes and repeats.
@@ -28,8 +29,17 @@ impl Hold {
 
 impl Keeper {
     fn keeps_too_much(&self) -> bool {
-        let burden = self.parked.burden.and(self.repeats.burden);
-        burden.memory() > KEPT_BYTES || burden.spooled_bytes() > self.spool_limit / 2
+        self.burden().memory() > KEPT_BYTES || self.excess_bytes() > 0
+    }
+
+    pub(super) fn burden(&self) -> Burden {
+        self.parked.burden.and(self.repeats.burden)
+    }
+
+    /// What blocked connections have added past half of the spool. It does not count as fullness, or it could keep out
+    /// the very parents that it waits for.
+    pub(super) fn excess_bytes(&self) -> u64 {
+        self.burden().spooled_bytes().saturating_sub(self.spool_limit / 2)
     }
 
     fn has_too_many_refusals(&self) -> bool {

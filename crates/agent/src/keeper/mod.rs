@@ -235,6 +235,7 @@ impl Keeper {
             finder,
             metrics,
         };
+        keeper.note_resent_lines();
         keeper.retake_repeats();
         Ok(keeper)
     }
@@ -287,7 +288,7 @@ impl Keeper {
     }
 
     fn is_full(&self) -> bool {
-        self.disk_error.is_some() || self.spool.bytes() >= self.spool_limit
+        self.disk_error.is_some() || self.spool.bytes() >= self.spool_limit + self.excess_bytes()
     }
 
     fn has_much_pending(&self) -> bool {
@@ -428,7 +429,7 @@ impl Keeper {
         self.spool.trim(self.done.saved, || self.window.store(synced))?;
         if self.spool.pending_bytes() == 0 {
             // Copying the parked nodes must free enough to be worth it.
-            let parked = self.parked.burden.and(self.repeats.burden).spooled_bytes();
+            let parked = self.burden().spooled_bytes();
             for ticket in
                 self.spool.tickets_that_keep(self.done.saved, parked + parked.min(self.spool_limit / 8))
             {

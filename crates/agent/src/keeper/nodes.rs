@@ -55,6 +55,8 @@ impl Keeper {
         match identity.and_then(|identity| self.take_repeat(node, identity, source)) {
             Some(true) => return true,
             Some(false) => {
+                // If a restore has freed the key, the next try must succeed.
+                self.want_check();
                 let key = node.payload().key().unwrap_or_default();
                 let cause =
                     format!("the key {key:?} already names a node with another parent or other events");
@@ -221,6 +223,19 @@ impl Keeper {
         }
         self.found.clear();
         self.retake_repeats();
+    }
+
+    /// At a start: the lost nodes whose lines an earlier run has taken anew are not missing.
+    pub(super) fn note_resent_lines(&mut self) {
+        let window = self.spool.next_number.saturating_sub(self.window_size)..self.spool.next_number;
+        let lost =
+            self.known_losses.iter().flat_map(|lost| lost.start.max(window.start)..lost.end.min(window.end));
+        for number in lost {
+            let key = self.window.key_of(number);
+            if self.numbered(key).is_some() || self.parked.has_key(key) {
+                self.missing.remove(number..number + 1);
+            }
+        }
     }
 
     /// The tree has gone back or forth. It lacks the `lost` nodes, which were saved, and has the `returned` ones again.

@@ -29,10 +29,19 @@ pub struct Slot {
 }
 
 const EMPTY: Slot = Slot { key: 0, content: 0, number: u64::MAX };
+/// Or cut off.
+const DAMAGED: Slot = Slot { number: u64::MAX - 1, ..EMPTY };
+/// No node has a number from this one on.
+const NUMBERS: u64 = 1 << 48;
 
 impl Slot {
     fn new(number: u64, identity: Option<Identity>) -> Slot {
         identity.map_or(Slot { number, ..EMPTY }, |Identity { key, content }| Slot { key, content, number })
+    }
+
+    /// Whether it has no node from this number on.
+    fn is_before(self, number: u64) -> bool {
+        !(number..NUMBERS).contains(&self.number)
     }
 
     /// The number is masked by a hash of the rest, so a damaged slot has one that does not fit its place.
@@ -56,73 +65,73 @@ impl Slot {
 pub struct Replay {
     path: PathBuf,
     size: u64,
-    /// `None` for a slot that is damaged or cut off.
-    slots: Vec<Option<Slot>>,
+    ring: Vec<Slot>,
     /// `None` if there is no file.
     file_slots: Option<u64>,
 }
 
 impl Replay {
     pub fn open(folder: &Path, size: u32) -> io::Result<Replay> {
-        let mut replay =
-            Replay { path: folder.join("window"), size: size.into(), slots: Vec::new(), file_slots: None };
-        let file = match File::open(&replay.path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(replay),
+        let (path, mut ring, size) = (folder.join("window"), Vec::with_capacity(size as usize), size.into());
+        let file = match File::open(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                return Ok(Replay { path, size, ring, file_slots: None });
+            }
             file => file?,
         };
-        let file_slots =
-            *replay.file_slots.insert((file.metadata()?.len() / SLOT_BYTES as u64).min(replay.size));
+        let file_slots = (file.metadata()?.len() / SLOT_BYTES as u64).min(size);
         let mut reader = BufReader::with_capacity(1 << 20, file);
         for place in 0..file_slots {
             let mut bytes = [0; SLOT_BYTES];
             reader.read_exact(&mut bytes)?;
-            let is_sound = |slot: &Slot| slot.number < 1 << 48 && slot.number % replay.size == place;
-            let blank = (bytes == [0; SLOT_BYTES]).then_some(EMPTY);
-            replay.slots.push(blank.or(Some(Slot::decode(bytes)).filter(is_sound)));
+            let is_sound = |slot: &Slot| slot.number < NUMBERS && slot.number % size == place;
+            let otherwise = if bytes == [0; SLOT_BYTES] { EMPTY } else { DAMAGED };
+            ring.push(Some(Slot::decode(bytes)).filter(is_sound).unwrap_or(otherwise));
         }
-        Ok(replay)
+        Ok(Replay { path, size, ring, file_slots: Some(file_slots) })
+    }
+
+    fn slot(&mut self, number: u64) -> &mut Slot {
+        let place = (number % self.size) as usize;
+        self.ring.resize(self.ring.len().max(place + 1), DAMAGED);
+        &mut self.ring[place]
     }
 
     /// A node without a key clears its slot, where the file may have a lost node of that number.
     pub fn add(&mut self, number: u64, identity: Option<Identity>) {
-        let place = (number % self.size) as usize;
-        self.slots.resize(self.slots.len().max(place + 1), None);
-        if self.slots[place].is_none_or(|slot| slot.number == EMPTY.number || slot.number <= number) {
-            self.slots[place] = Some(Slot::new(number, identity));
+        let slot = self.slot(number);
+        if slot.is_before(number + 1) {
+            *slot = Slot::new(number, identity);
         }
     }
 
-    /// `whole_from` is the number from which on nodes without keys have had slots. Earlier ones were left blank.
-    fn loss(&self, next_number: u64, whole_from: u64) -> Option<anyhow::Error> {
-        let is_lost = |&number: &u64| match self.slots.get((number % self.size) as usize) {
-            Some(Some(slot)) => number >= whole_from && (slot.number == EMPTY.number || slot.number < number),
-            _ => true,
-        };
-        let lost = (next_number.saturating_sub(self.size)..next_number).filter(is_lost).count();
-        match self.file_slots {
-            None if next_number > 0 => Some(anyhow!("its file window is missing")),
-            _ if lost > 0 => Some(anyhow!("its file window is cut off or damaged, and lacks {lost} keys")),
-            _ => None,
+    /// Follow it with [`Window::index`]. `whole_from` is the number from which on nodes without keys have had slots.
+    /// Earlier ones were left empty.
+    pub fn finish(mut self, next_number: u64, whole_from: u64, accepts_loss: bool) -> Result<Window> {
+        let mut lost = 0;
+        for number in next_number.saturating_sub(self.size)..next_number {
+            let slot = self.slot(number);
+            if slot.number != number {
+                lost += u64::from(
+                    slot.number == DAMAGED.number || number >= whole_from && slot.is_before(number),
+                );
+                *slot = Slot::new(number, None);
+            }
         }
-    }
-
-    /// Follow it with [`Window::index`].
-    pub fn finish(self, next_number: u64, whole_from: u64, accepts_loss: bool) -> Result<Window> {
-        let loss = self.loss(next_number, whole_from);
-        let Replay { path, size, slots, file_slots } = self;
-        let has_lost = loss.is_some();
-        loss.map_or(Ok(()), |loss| judge_loss(loss, accepts_loss))?;
-        let mut ring = Vec::with_capacity(size as usize);
-        ring.resize(next_number.min(size) as usize, EMPTY);
-        for number in next_number.saturating_sub(size)..next_number {
-            let place = (number % size) as usize;
-            let slot = slots.get(place).copied().flatten().filter(|slot| slot.number == number);
-            ring[place] = slot.unwrap_or(Slot::new(number, None));
+        let Replay { path, size, mut ring, file_slots } = self;
+        match file_slots {
+            None if next_number > 0 => judge_loss(anyhow!("its file window is missing"), accepts_loss)?,
+            _ if lost == 0 => {}
+            _ => judge_loss(
+                anyhow!("its file window is cut off or damaged, and lacks {lost} keys"),
+                accepts_loss,
+            )?,
         }
+        ring.truncate(next_number as usize);
         let (file, file_slots) = (open_file(&path)?, file_slots.unwrap_or(0));
         path.parent().map_or(Ok(()), sync_folder)?;
         let mut window = Window { size, ring, index: Recent::new(1), file, file_slots, stored: 0 };
-        if has_lost {
+        if lost > 0 {
             window.reserve(next_number)?;
             window.store(next_number)?;
         }
@@ -145,11 +154,15 @@ impl Window {
     pub fn index(&mut self, next_number: u64, gone: &RangeSet<u64>) {
         self.index = Recent::new(self.size);
         for number in next_number.saturating_sub(self.size)..next_number {
-            let key = self.ring[(number % self.size) as usize].key;
+            let key = self.key_of(number);
             let has_better = || self.get(key).is_some_and(|other| !gone.contains(&other.number));
             let is_passed_over = key == EMPTY.key || gone.contains(&number) && has_better();
             self.index_key(number, (!is_passed_over).then_some(key));
         }
+    }
+
+    pub fn key_of(&self, number: u64) -> KeyHash {
+        self.ring[(number % self.size) as usize].key
     }
 
     fn index_key(&mut self, number: u64, key: Option<KeyHash>) {

@@ -131,9 +131,7 @@ impl Sender {
                 numbering.folder.display()
             );
             if !numbering.notes.accepts_loss {
-                return Err(
-                    Code::Conflict.error(format!("{loss}. Put the newest copy back, or see --accept-loss"))
-                );
+                return Err(Code::Conflict.error(format!("{loss}. --accept-loss saves what it has")));
             }
             note(format_args!("warning: {loss}"));
         }

@@ -52,6 +52,18 @@ async fn a_worker_whose_parent_never_comes_holds_up_no_other() {
 }
 
 #[tokio::test]
+async fn nodes_that_wait_never_keep_their_parent_out_of_the_spool() {
+    let (world, lines) = (world().await, chain("a", 2, 1_500_000));
+    let agent = Agent::start(&world, "spool", &["--spool-size", "1MiB"]).await;
+    let mut early = agent.worker().await;
+    early.write(text_of(&lines[1..])).await;
+    agent.until("waiting_nodes", 1).await;
+    agent.worker().await.send(&lines[..1], "saved").await;
+    early.send(&[], "saved").await;
+    assert_tree(&world, &lines).await;
+}
+
+#[tokio::test]
 async fn workers_that_are_blocked_for_their_refusals_hold_up_no_other() {
     let world = world().await;
     let mut lines = vec![line("remote", None), line("a", Some("remote")), line("b", Some("a"))];

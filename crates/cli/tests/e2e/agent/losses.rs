@@ -85,6 +85,23 @@ async fn lost_lines_that_are_sent_again_are_saved_with_their_new_descendants() {
 }
 
 #[tokio::test]
+async fn a_lost_nodes_key_is_free_for_other_events_and_a_kill_does_not_revive_the_loss() {
+    let (mut world, mut lines) = (world().await, chain("a", 2, 1));
+    let (mut agent, mut worker) = after_a_loss(&mut world, &lines).await;
+    lines[1] = line("a-1", Some("a-0"));
+    eventually("the line is taken", async || {
+        worker.try_send(&lines[1..], "spooled").await.unwrap()["ok"] == true
+    })
+    .await;
+    worker.send(&[], "saved").await;
+    agent.until("unreported_refusals", 0).await;
+    worker.send(&[], "saved").await;
+    agent.end(Signal::SIGKILL).await;
+    assert_eq!(world.program().run(&["agent", "t", "--spool", "spool"]).await.code, Some(0));
+    assert_tree(&world, &lines).await;
+}
+
+#[tokio::test]
 async fn a_stop_without_the_cluster_does_not_say_that_all_is_saved() {
     let mut world = world().await;
     let mut agent = Agent::start(&world, "spool", &[]).await;
