@@ -7,6 +7,7 @@ import re
 import subprocess
 import sys
 import time
+import warnings
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, replace
@@ -174,9 +175,19 @@ def test_mistakes_and_prunings_are_pointed_out(client: rootline.Client, tree: ro
     assert f"error: {refusal.value}" in GUIDE
     with pytest.warns(rootline.UnknownKindWarning, match="did you mean 'crash'"):
         assert tree.sql("SELECT id FROM events WHERE kind = 'crsh'").column_names == ["id"]
+    for query in [
+        "SELECT count(*) FILTER (WHERE kind = 'crsh') FROM events",
+        "SELECT id FROM path_to(ID) WHERE kind <> 'crsh'".replace("ID", str(crash)),
+        "SELECT id FROM (SELECT id, seq, kind AS k FROM events) QUALIFY lag(k) OVER path IN ('log', 'crsh')",
+    ]:
+        with pytest.warns(rootline.UnknownKindWarning, match="did you mean 'crash'"):
+            tree.sql(query)
+    assert len(tree.sql("SELECT id FROM (SELECT id, body AS kind FROM events) WHERE kind = 'oops'")) == 1
     client.close_tree(tree.name)
     client.prune_tree(tree.name, keep="crash")
     assert tree.sql("SELECT id FROM events WHERE kind = 'crash'")["id"].to_pylist() == [crash]
+    with warnings.catch_warnings(action="error"):
+        tree.sql("SELECT count(*) FILTER (WHERE kind <> 'pass') FROM events WHERE kind = 'crash'")
     with pytest.warns(rootline.ThinnedWarning):
         assert len(tree.sql("SELECT id FROM nodes")) == 2
 

@@ -9,6 +9,8 @@ use datafusion::logical_expr::utils::split_binary;
 use datafusion::logical_expr::{BinaryExpr, Expr, Like, LogicalPlan, Operator};
 use rootline_protocol::NodeId;
 
+use crate::window;
+
 /// Each is looked up by itself.
 const MOST_IDS: usize = 10_000;
 
@@ -45,6 +47,10 @@ pub fn text(filter: &Expr) -> Option<&str> {
             (&**expr, pattern.split(['%', '_']).max_by_key(|plain| plain.len())?)
         }
         Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) => (&**left, literal(right)?),
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::RegexMatch, right }) => (&**left, words(right)?),
+        Expr::ScalarFunction(call) if call.name() == "regexp_like" && call.args.len() == 2 => {
+            (&call.args[0], words(&call.args[1])?)
+        }
         Expr::ScalarFunction(call) if ["contains", "starts_with", "ends_with"].contains(&call.name()) => {
             (call.args.first()?, literal(call.args.get(1)?)?)
         }
@@ -89,8 +95,10 @@ pub fn seq_only_orders(plan: &LogicalPlan) -> Result<bool> {
             LogicalPlan::Projection(_) => {
                 expressions.iter().any(|expr| names_seq(expr) && !is_column(expr, "seq"))
             }
+            LogicalPlan::Window(_) => {
+                expressions.into_iter().any(|expr| names_seq(&window::without_seq(expr)))
+            }
             LogicalPlan::Filter(_)
-            | LogicalPlan::Window(_)
             | LogicalPlan::Aggregate(_)
             | LogicalPlan::Sort(_)
             | LogicalPlan::Join(_)
@@ -108,6 +116,12 @@ pub fn seq_only_orders(plan: &LogicalPlan) -> Result<bool> {
 
 fn is_column(expr: &Expr, name: &str) -> bool {
     expr.try_as_col().is_some_and(|column| column.name == name)
+}
+
+/// A regular expression that matches only itself, apart from its anchors.
+fn words(pattern: &Expr) -> Option<&str> {
+    let words = literal(pattern)?.trim_start_matches('^').trim_end_matches('$');
+    words.chars().all(|it| it.is_alphanumeric() || " _-:=,/\"'".contains(it)).then_some(words)
 }
 
 fn literal(expr: &Expr) -> Option<&str> {

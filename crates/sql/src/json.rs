@@ -1,6 +1,10 @@
 //! `text->key` gives a member of a JSON object or array as JSON. `text->>key` gives it as text: a string loses its
 //! quotes, and `null` is null. Both give null if there is no such member, or if the whole text is not JSON.
+//!
+//! Members are passed over as `RawValue`, which takes all that JSON's grammar allows, at any depth.
 
+use std::borrow::Cow;
+use std::fmt;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, AsArray, StringBuilder};
@@ -11,7 +15,9 @@ use datafusion::logical_expr::{
     ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
 use datafusion::sql::sqlparser::ast::BinaryOperator;
-use jiter::{Jiter, JiterError, Peek};
+use serde::de::{Deserializer as _, MapAccess, Visitor};
+use serde_json::Deserializer;
+use serde_json::value::RawValue;
 
 #[derive(Debug)]
 pub struct Arrows;
@@ -63,14 +69,12 @@ impl ScalarUDFImpl for Member {
         let mut members = StringBuilder::with_capacity(texts.len(), 0);
         for (row, text) in texts.as_string::<i32>().iter().enumerate() {
             let member = text.filter(|_| keys.is_valid(row)).and_then(|text| match names {
-                Some(names) => field(text, names.value(row)).ok()?,
-                None => element(text, indices?.value(row)).ok()?,
+                Some(names) => field(text, names.value(row)),
+                None => element(text, indices?.value(row)),
             });
             match member {
                 Some("null") if self.as_text => members.append_null(),
-                Some(json) if self.as_text && json.starts_with('"') => {
-                    members.append_option(Jiter::new(json.as_bytes()).next_str().ok())
-                }
+                Some(json) if self.as_text && json.starts_with('"') => members.append_option(unquoted(json)),
                 json => members.append_option(json),
             }
         }
@@ -78,40 +82,52 @@ impl ScalarUDFImpl for Member {
     }
 }
 
-/// Of two fields with one name, the last counts.
-fn field<'a>(text: &'a str, name: &str) -> Result<Option<&'a str>, JiterError> {
-    let (mut json, mut found) = (Jiter::new(text.as_bytes()), None);
-    if json.peek()? != Peek::Object {
-        return Ok(None);
-    }
-    let mut is_wanted = json.known_object()?.map(|key| key == name);
-    while let Some(wanted) = is_wanted {
-        let first = json.peek()?;
-        let value = skip(text, &mut json, first)?;
-        found = if wanted { Some(value) } else { found };
-        is_wanted = json.next_key()?.map(|key| key == name);
-    }
-    json.finish().map(|()| found)
+fn field<'a>(text: &'a str, name: &str) -> Option<&'a str> {
+    // An error would cost an allocation for each body that is plain text.
+    text.trim_ascii_start().starts_with('{').then_some(())?;
+    let mut json = Deserializer::from_str(text);
+    json.deserialize_map(FieldNamed(name)).ok()?.filter(|_| json.end().is_ok())
 }
 
 /// The first is 0, and the last is -1.
-fn element(text: &str, index: i64) -> Result<Option<&str>, JiterError> {
-    let (mut json, mut elements) = (Jiter::new(text.as_bytes()), Vec::new());
-    if json.peek()? != Peek::Array {
-        return Ok(None);
-    }
-    let mut next = json.known_array()?;
-    while let Some(first) = next {
-        elements.push(skip(text, &mut json, first)?);
-        next = json.array_step()?;
-    }
+fn element(text: &str, index: i64) -> Option<&str> {
+    text.trim_ascii_start().starts_with('[').then_some(())?;
+    let elements: Vec<&RawValue> = serde_json::from_str(text).ok()?;
     let index = if index < 0 { index + elements.len() as i64 } else { index };
-    json.finish().map(|()| usize::try_from(index).ok().and_then(|index| elements.get(index).copied()))
+    Some(elements.get(usize::try_from(index).ok()?)?.get())
 }
 
-/// Passes the value that begins with `first`, and gives its text.
-fn skip<'a>(text: &'a str, json: &mut Jiter, first: Peek) -> Result<&'a str, JiterError> {
-    let start = json.current_index();
-    json.known_skip(first)?;
-    Ok(&text[start..json.current_index()])
+/// The text of a JSON string. Half of a surrogate pair is no character, and becomes U+FFFD.
+fn unquoted(json: &str) -> Option<Cow<'_, str>> {
+    if !json.contains('\\') {
+        return Some(json[1..json.len() - 1].into());
+    }
+    // As bytes, such a half is 0xED and two more.
+    let (bytes, mut text) = (serde_json::from_str::<serde_bytes::ByteBuf>(json).ok()?, String::new());
+    for chunk in bytes.utf8_chunks() {
+        text.push_str(chunk.valid());
+        text.extend(chunk.invalid().starts_with(&[0xED]).then_some(char::REPLACEMENT_CHARACTER));
+    }
+    Some(text.into())
+}
+
+/// Of two fields with one name, the last counts.
+struct FieldNamed<'a>(&'a str);
+
+impl<'de> Visitor<'de> for FieldNamed<'_> {
+    type Value = Option<&'de str>;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("an object")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut fields: A) -> Result<Self::Value, A::Error> {
+        let mut found = None;
+        while let Some((name, value)) = fields.next_entry::<&RawValue, &RawValue>()? {
+            if unquoted(name.get()).is_some_and(|name| name == self.0) {
+                found = Some(value.get());
+            }
+        }
+        Ok(found)
+    }
 }

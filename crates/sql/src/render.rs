@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use base64::display::Base64Display;
 use base64::prelude::BASE64_STANDARD;
-use datafusion::arrow::array::{Array, AsArray, RecordBatch};
-use datafusion::arrow::datatypes::{DataType, FieldRef, Schema, UInt64Type};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch, make_array};
+use datafusion::arrow::datatypes::{DataType, FieldRef, Schema, TimeUnit, UInt64Type};
 use datafusion::arrow::error::ArrowError;
 use datafusion::arrow::ipc::writer::StreamWriter;
 use datafusion::arrow::json::writer::{
@@ -35,6 +35,22 @@ pub fn render(
     };
     let flushed = written.and_then(|()| Ok(out.flush()?));
     flushed.map_err(|error| Error::invalid(format!("the answer cannot be written: {error}"), None))
+}
+
+/// Whether each time can be written. Arrow's writers, here and in the clients, would put their error in its place.
+pub(crate) fn check_times(values: &ArrayRef) -> Result<(), ()> {
+    match values.data_type() {
+        DataType::Timestamp(TimeUnit::Nanosecond, _) | DataType::Interval(_) => Ok(()),
+        of if of.is_temporal() => {
+            let formatter = ArrayFormatter::try_new(values, &FormatOptions::new()).map_err(drop)?;
+            let is_whole = |text: String| if text == "<invalid>" { Err(()) } else { Ok(()) };
+            (0..values.len())
+                .try_for_each(|row| is_whole(formatter.value(row).try_to_string().map_err(drop)?))
+        }
+        _ => {
+            values.to_data().child_data().iter().try_for_each(|parts| check_times(&make_array(parts.clone())))
+        }
+    }
 }
 
 fn write_arrow(answer: Answer, caveats: &Caveats, out: impl Write) -> Result<(), ArrowError> {

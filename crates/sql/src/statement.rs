@@ -6,7 +6,8 @@ use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, Ident, ObjectName, Query, Select, Spanned, Statement, TableFactor, Visit, Visitor, visit_relations,
+    BinaryOperator, Expr, Ident, ObjectName, Query, Select, Spanned, Statement, TableFactor, Visit, Visitor,
+    visit_expressions_mut, visit_relations,
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
@@ -29,11 +30,11 @@ const MOST_GROUPING_SETS: usize = 1024;
 
 const ONLY_SELECT: &str = "a query must be one SELECT";
 
-pub fn parse(text: &str) -> Result<Statement, Error> {
+pub fn parse(text: &str) -> Result<Box<Query>, Error> {
     let tokens = tokens(text)?;
     let start = tokens.first().and_then(|token| Place::of(token.span));
     let mut parser = parser(&tokens);
-    let query = parser.parse_query().map_err(|error| {
+    let mut query = parser.parse_query().map_err(|error| {
         // If a subquery is wrong, the parser tries to read it as something else, and reports that failure.
         let subqueries =
             (1..tokens.len()).filter(|&at| begins_subquery(&tokens[at - 1..])).take(MOST_SELECTS);
@@ -55,16 +56,38 @@ pub fn parse(text: &str) -> Result<Statement, Error> {
         _ if has_ended => return Err(Error::invalid(ONLY_SELECT, Place::of(next.span))),
         token => return Err(Error::invalid(format!("{token} is not expected here"), Place::of(next.span))),
     }
-    match query.visit(&mut Checks {
+    let checked = query.visit(&mut Checks {
         start,
         depth: 0,
         tables: 0,
         selects: 0,
         grouping_sets: 1,
         weights: HashMap::new(),
-    }) {
-        ControlFlow::Break(error) => Err(error),
-        ControlFlow::Continue(()) => Ok(Statement::Query(query)),
+    });
+    if let ControlFlow::Break(error) = checked {
+        return Err(error);
+    }
+    let _ = visit_expressions_mut(&mut query, |expr| {
+        restore_concatenation(expr);
+        ControlFlow::<()>::Continue(())
+    });
+    Ok(query)
+}
+
+/// Undoes what [`tokens`] did to `||`, and reads `a || body->>'b'` as `a || (body->>'b')`.
+fn restore_concatenation(expr: &mut Expr) {
+    use BinaryOperator::{Arrow, Custom, LongArrow, StringConcat};
+    let Expr::BinaryOp { left, op, right } = expr else { return };
+    match (&*op, &mut **left) {
+        (Custom(word), _) if word == "||" => *op = StringConcat,
+        // After a text such as '}', the arrow is meant for all that is joined.
+        (Arrow | LongArrow, Expr::BinaryOp { left: first, op: StringConcat, right: last })
+            if !matches!(**last, Expr::Value(_)) =>
+        {
+            let field = Expr::BinaryOp { left: last.clone(), op: op.clone(), right: right.clone() };
+            *expr = Expr::BinaryOp { left: first.clone(), op: StringConcat, right: Box::new(field) };
+        }
+        _ => {}
     }
 }
 
@@ -100,6 +123,8 @@ fn tokens(text: &str) -> Result<Vec<TokenWithSpan>, Error> {
             Token::Comma | Token::Number(..) | Token::SingleQuotedString(_) => continue,
             // The parser lets no keyword begin a window, as in `OVER (path ROWS 1 PRECEDING)`.
             Token::Word(word) if word.keyword == Keyword::PATH => word.keyword = Keyword::NoKeyword,
+            // The parser would bind it as tightly as `*`. This way it comes after `+`, as in PostgreSQL.
+            Token::StringConcat => *token = Token::CustomBinaryOperator("||".into()),
             Token::LBracket => brackets += 1,
             _ => {}
         }
@@ -191,7 +216,6 @@ impl Visitor for Checks {
     }
 
     fn pre_visit_table_factor(&mut self, table: &TableFactor) -> ControlFlow<Error> {
-        // DataFusion would ignore it.
         if let TableFactor::Table { sample: Some(_), .. } | TableFactor::Derived { sample: Some(_), .. } =
             table
         {

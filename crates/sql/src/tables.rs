@@ -1,7 +1,6 @@
 //! `nodes`, `events`, `path_to(ID)` and `under(ID)`, as scans of the snapshot.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -12,96 +11,47 @@ use datafusion::common::{Result, TableReference};
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::prelude::SessionContext;
-use datafusion::sql::sqlparser::ast::{
-    self, FunctionArg, FunctionArgExpr, Ident, ObjectNamePart, Query, Spanned, Statement, TableFactor, Value,
-    VisitMut, VisitorMut,
-};
+use datafusion::sql::sqlparser::ast::{self, FunctionArg, FunctionArgExpr, ObjectName, Value};
 use rootline_protocol::sql::schema_of;
 
 use crate::scan::ScanExec;
-use crate::statement::normalized;
-use crate::{Error, Hints, NodeId, Place, Scan, Snapshot, Table, Within, hints};
+use crate::{Hints, NodeId, Scan, Snapshot, Table, Within, hints};
 
-/// Registers the tables that the statement reads, and refuses others while their place is known.
+/// A stored table, with the name that it is registered by.
 ///
 /// Each call such as `under(2)` becomes a table of that name. As a table function it would be named `under()`, and
 /// DataFusion takes scans with one name for equal: it gave one subquery's count for another's.
-///
+pub fn named(word: &str, args: Option<&[FunctionArg]>) -> Option<(String, Table, Within)> {
+    match (word, args.map(id_of)) {
+        ("nodes", None) => Some((word.into(), Table::Nodes, Within::Tree)),
+        ("events", None) => Some((word.into(), Table::Events, Within::Tree)),
+        ("path_to", Some(Some(id))) => Some((format!("{word}({id})"), Table::Events, Within::PathTo(id))),
+        ("under", Some(Some(id))) => Some((format!("{word}({id})"), Table::Events, Within::Under(id))),
+        _ => None,
+    }
+}
+
+/// Why [`named`] has found nothing.
+pub fn no_such(name: &ObjectName, word: &str) -> String {
+    match word {
+        "path_to" | "under" => format!("{word} takes one node's id, written out as in {word}(42)"),
+        _ => format!("there is no table {name}. The tables are nodes, events, path_to(ID) and under(ID)"),
+    }
+}
+
 /// `seq_only_orders` is set later, once there is a plan.
-pub fn bind(
-    statement: &mut Statement,
+pub fn register(
+    tables: &BTreeMap<String, (Table, Within)>,
     session: &SessionContext,
     snapshot: &Arc<dyn Snapshot>,
     seq_only_orders: &Arc<AtomicBool>,
 ) -> Result<()> {
-    let whole = [("nodes", Table::Nodes), ("events", Table::Events)];
-    let tables = whole.map(|(name, table)| (name.into(), (table, Within::Tree))).into();
-    let mut binder = Binder { tables, defined: BTreeSet::new() };
-    if let ControlFlow::Break(error) = statement.visit(&mut binder) {
-        return Err(error.into());
-    }
-    for (name, (table, within)) in binder.tables {
-        session.register_table(
-            TableReference::bare(name),
-            Arc::new(Rows {
-                snapshot: snapshot.clone(),
-                table,
-                within,
-                seq_only_orders: seq_only_orders.clone(),
-            }),
-        )?;
+    for (name, &(table, within)) in tables {
+        let rows =
+            Rows { snapshot: snapshot.clone(), table, within, seq_only_orders: seq_only_orders.clone() };
+        session.register_table(TableReference::bare(&**name), Arc::new(rows))?;
     }
     Ok(())
-}
-
-struct Binder {
-    tables: BTreeMap<String, (Table, Within)>,
-    /// By a `WITH`.
-    defined: BTreeSet<String>,
-}
-
-impl VisitorMut for Binder {
-    type Break = Error;
-
-    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
-        let tables = query.with.iter().flat_map(|with| &with.cte_tables);
-        self.defined.extend(tables.map(|table| normalized(&table.alias.name)));
-        ControlFlow::Continue(())
-    }
-
-    fn pre_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Error> {
-        let (name, args) = match table {
-            TableFactor::Table { name, args, .. } => (name, args.take().map(|args| args.args)),
-            TableFactor::Function { name, .. } => (name, Some(Vec::new())),
-            _ => return ControlFlow::Continue(()),
-        };
-        let word = match &name.0[..] {
-            [ObjectNamePart::Identifier(word)] => normalized(word),
-            _ => String::new(),
-        };
-        let within = match (word.as_str(), args.as_deref().map(id_of)) {
-            (word, None) if self.tables.contains_key(word) || self.defined.contains(word) => {
-                return ControlFlow::Continue(());
-            }
-            ("path_to", Some(Some(id))) => Ok((id, Within::PathTo(id))),
-            ("under", Some(Some(id))) => Ok((id, Within::Under(id))),
-            ("path_to" | "under", _) => {
-                Err(format!("{word} takes one node's id, written out as in {word}(42)"))
-            }
-            _ => Err(format!(
-                "there is no table {name}. The tables are nodes, events, path_to(ID) and under(ID)"
-            )),
-        };
-        match within {
-            Ok((id, within)) => {
-                let call = format!("{word}({id})");
-                *name = Ident::with_quote_and_span('"', name.span(), &call).into();
-                self.tables.insert(call, (Table::Events, within));
-                ControlFlow::Continue(())
-            }
-            Err(message) => ControlFlow::Break(Error::invalid(message, Place::of(name.span()))),
-        }
-    }
 }
 
 /// It may be quoted, as ids are in JSON.

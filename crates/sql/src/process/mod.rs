@@ -57,9 +57,11 @@ fn evaluate(Start { task, memory, threads, niceness }: Start) -> io::Result<()> 
     };
     let send = |bytes: Vec<u8>| parent.send(&Request::Answer(bytes.into()));
     let outcome = match task {
-        Task::Query { text, format } => runtime
-            .block_on(query(parent.clone(), &text, limits))
-            .and_then(|answer| render(answer, parent.caveats(), format, send)),
+        Task::Query { text, format } => runtime.block_on(async {
+            let answer = query(parent.clone(), &text, limits).await?;
+            parent.clone().look_up(&answer.kinds).await.map_err(Error::Snapshot)?;
+            render(answer, parent.caveats(), format, send)
+        }),
         Task::Steps(scan) => runtime.block_on(helping::help(parent.clone(), &scan, parts, limits)),
     };
     let ending = match outcome {

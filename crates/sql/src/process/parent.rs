@@ -1,6 +1,6 @@
 //! The node that has started this process, as a [`Snapshot`].
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::io::{self, Read, Write, stdin, stdout};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -11,7 +11,7 @@ use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
 use rootline_protocol::NodeId;
 use rootline_protocol::sql::messages::{self, Reply, Request};
-use rootline_protocol::sql::{Caveats, Finding, Scan};
+use rootline_protocol::sql::{Caveats, Finding, Hints, Scan, Table, Within};
 use serde::de::DeserializeOwned;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
@@ -64,6 +64,17 @@ impl Parent {
     /// Of all the scans that have given a row or have ended.
     pub fn caveats(&self) -> Caveats {
         self.caveats.lock().clone()
+    }
+
+    /// Adds the unknown ones to the caveats, by a scan of no node.
+    pub async fn look_up(self: Arc<Self>, kinds: &BTreeSet<String>) -> Result<(), SnapshotError> {
+        if !kinds.is_empty() {
+            let (table, within, kinds) = (Table::Events, Within::Tree, Some(kinds.clone()));
+            let hints = Hints { ids: Some(BTreeSet::new()), ..Hints::default() };
+            let scan = Scan { table, within, kinds, columns: Vec::new(), hints, steps: None };
+            self.read(&scan).next().await.transpose()?;
+        }
+        Ok(())
     }
 
     fn deliver(&self, call: u32, reply: Reply) {

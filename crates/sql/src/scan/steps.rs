@@ -7,10 +7,10 @@ use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::TaskContext;
-use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::expressions::{Column, Literal};
 use datafusion::physical_expr::scalar_subquery::ScalarSubqueryExpr;
+use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
@@ -24,6 +24,7 @@ use rootline_protocol::sql::{Scan, messages};
 use serde::{Deserialize, Serialize};
 
 use super::ScanExec;
+use crate::rewrite::IS_NEW;
 
 /// All that decides a plan.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,7 +82,7 @@ impl PhysicalOptimizerRule for TakeSteps {
 /// Makes an operator that follows a scan one of its steps, if it can be.
 fn take_in(plan: Arc<dyn ExecutionPlan>) -> Result<Transformed<Arc<dyn ExecutionPlan>>> {
     let input = if let [input] = plan.children()[..] { input.downcast_ref::<ScanExec>() } else { None };
-    let Some(mut exec) = input.filter(|_| !needs_subquery(&plan)).cloned() else {
+    let Some(mut exec) = input.filter(|_| !must_stay(&plan)).cloned() else {
         return Ok(Transformed::no(plan));
     };
     if plan.is::<SortExec>() && plan.fetch().is_some() {
@@ -100,11 +101,13 @@ fn take_in(plan: Arc<dyn ExecutionPlan>) -> Result<Transformed<Arc<dyn Execution
     Ok(Transformed::yes(Arc::new(exec)))
 }
 
-/// Only this node will know its result.
-fn needs_subquery(plan: &Arc<dyn ExecutionPlan>) -> bool {
+/// Only this node will know a subquery's result, or the rows that a recursion has had.
+fn must_stay(plan: &Arc<dyn ExecutionPlan>) -> bool {
     let mut in_expression = |expr: &Arc<dyn PhysicalExpr>| {
         expr.apply(|part| {
-            Ok(if part.is::<ScalarSubqueryExpr>() {
+            let remembers =
+                part.downcast_ref::<ScalarFunctionExpr>().is_some_and(|call| call.name() == IS_NEW);
+            Ok(if part.is::<ScalarSubqueryExpr>() || remembers {
                 TreeNodeRecursion::Stop
             } else {
                 TreeNodeRecursion::Continue

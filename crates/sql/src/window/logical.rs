@@ -8,23 +8,24 @@ use std::fmt;
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{Column, DFSchema, DFSchemaRef, Result, ScalarValue};
-use datafusion::functions::core::expr_fn::coalesce;
 use datafusion::logical_expr::expr::WindowFunctionParams;
 use datafusion::logical_expr::{
     Expr, ExprSchemable, Extension, LogicalPlan, LogicalPlanBuilder, Projection, UserDefinedLogicalNodeCore,
     lit, when,
 };
-use datafusion::optimizer::AnalyzerRule;
 
 use super::syntax::MARK;
-use super::{Call, Frame, Function};
+use super::{Call, Function};
+
+/// Where the keys of a marked window's order have these.
+const ID: usize = 1;
+const SEQ: usize = 2;
+const FILTER: usize = 3;
 
 /// With the query's calls, by their numbers.
-#[derive(Debug)]
-pub struct Rewrite(pub Vec<Call>);
+struct Rewrite<'a>(&'a [Call]);
 
 /// Gives its input's columns, and then one for each call.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -55,17 +56,26 @@ pub struct BoundCall {
     pub partition: Vec<usize>,
 }
 
-impl AnalyzerRule for Rewrite {
-    fn name(&self) -> &str {
-        "tree_windows"
-    }
-
-    fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
-        plan.transform_down_with_subqueries(|plan| self.replace(plan)).data()
-    }
+pub fn replace_marked(plan: LogicalPlan, calls: &[Call]) -> Result<LogicalPlan> {
+    plan.transform_down_with_subqueries(|plan| Rewrite(calls).replace(plan)).data()
 }
 
-impl Rewrite {
+/// A marked window without the `seq` that only orders its rows. Other expressions stay as they are.
+pub fn without_seq(mut expr: Expr) -> Expr {
+    if let Expr::WindowFunction(function) = &mut expr
+        && number_of(&function.params).is_some()
+    {
+        function.params.order_by.remove(SEQ);
+    }
+    expr
+}
+
+fn number_of(params: &WindowFunctionParams) -> Option<usize> {
+    let mark = params.order_by.first()?.expr.as_literal()?.try_as_str()??;
+    mark.strip_prefix(MARK)?.parse().ok().filter(|_| params.order_by.len() > SEQ)
+}
+
+impl Rewrite<'_> {
     fn replace(&self, plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
         // Calls with different marks have different orders, so DataFusion has stacked them.
         let (mut input, mut marked) = (&plan, Vec::new());
@@ -76,7 +86,7 @@ impl Rewrite {
             marked.splice(..0, calls);
             input = &window.input;
         }
-        let Some(&(first, _)) = marked.first() else { return Ok(Transformed::no(plan)) };
+        let Some(&(first, of_first)) = marked.first() else { return Ok(Transformed::no(plan)) };
         if !plan.all_out_ref_exprs().is_empty() {
             return Err(
                 first.refuse("a subquery with path or subtree cannot use a column of the query around it")
@@ -84,15 +94,11 @@ impl Rewrite {
         }
 
         let mut operands = Operands::default();
-        let id = node_column(input, "id", DataType::UInt64, first)?.ok_or_else(|| {
-            first.refuse(
-                "path and subtree find a row's node by the column id. Keep it in the subquery or GROUP BY",
-            )
-        })?;
-        let seq = match marked.iter().find(|(call, _)| call.frame != Frame::Subtree) {
-            Some((call, _)) => node_column(input, "seq", DataType::Int64, call)?,
-            None => None,
-        };
+        let id = whole_number(&of_first.order_by[ID].expr, "id", DataType::UInt64, input, first)?;
+        let mut seqs = marked.iter().map(|(call, params)| (call, &params.order_by[SEQ].expr));
+        let seq = seqs.find(|(_, seq)| seq.as_literal().is_none());
+        let seq =
+            seq.map(|(call, seq)| whole_number(seq, "seq", DataType::Int64, input, call)).transpose()?;
         let work = Work {
             id: operands.add(id),
             seq: seq.map(|seq| operands.add(seq)),
@@ -106,9 +112,7 @@ impl Rewrite {
         let below = input.schema().columns().into_iter().map(Expr::Column).chain(computed).collect();
         let below = LogicalPlan::Projection(Projection::try_new(below, Arc::new(input.clone()))?);
         let node = TreeWindow::new(below, names, work, plan.schema())?;
-        // The limit is never reached. It keeps a filter without columns, as on random(), from moving below the window.
         let above = LogicalPlanBuilder::from(LogicalPlan::Extension(Extension { node: Arc::new(node) }))
-            .limit(0, Some(u32::MAX as usize))?
             .project(plan.schema().columns().into_iter().map(Expr::Column))?;
         Ok(Transformed::yes(above.build()?))
     }
@@ -118,45 +122,24 @@ impl Rewrite {
             expr = &alias.expr;
         }
         let Expr::WindowFunction(function) = expr else { return None };
-        let mark = function.params.order_by.first()?.expr.as_literal()?.try_as_str()??;
-        Some((self.0.get(mark.strip_prefix(MARK)?.parse::<usize>().ok()?)?, &function.params))
+        Some((self.0.get(number_of(&function.params)?)?, &function.params))
     }
 }
 
-/// The input's `id` or `seq`. Columns that `USING` has joined count as one.
-fn node_column(input: &LogicalPlan, name: &str, as_type: DataType, call: &Call) -> Result<Option<Expr>> {
-    let columns = input.schema().columns_with_unqualified_name(name);
-    let mut joined: Vec<&Column> = columns.iter().take(1).collect();
-    let joins = input.using_columns()?;
-    while let Some(next) = columns.iter().find(|column| {
-        !joined.contains(column)
-            && joins
-                .iter()
-                .any(|join| join.contains(column) && joined.iter().any(|&other| join.contains(other)))
-    }) {
-        joined.push(next);
-    }
-    if joined.len() < columns.len() {
-        let names: Vec<String> = columns.iter().map(Column::flat_name).collect();
-        return Err(call.refuse(format!(
-            "{name} is ambiguous for path and subtree: it could be {}. Keep only one, in a subquery",
-            names.join(" or ")
-        )));
-    }
-    let mut sides = Vec::new();
-    for column in columns.into_iter().map(Expr::Column) {
+fn whole_number(
+    column: &Expr,
+    name: &str,
+    as_type: DataType,
+    input: &LogicalPlan,
+    call: &Call,
+) -> Result<Expr> {
+    match column.get_type(input.schema())? {
         // Arithmetic on an id gives a decimal without a fraction.
-        match column.get_type(input.schema())? {
-            of if of.is_integer() || matches!(of, DataType::Decimal128(_, 0)) => {}
-            of => {
-                return Err(
-                    call.refuse(format!("{name} must be a whole number for path and subtree, not {of}"))
-                );
-            }
+        of if of.is_integer() || matches!(of, DataType::Decimal128(_, 0)) => {
+            column.clone().cast_to(&as_type, input.schema())
         }
-        sides.push(column.cast_to(&as_type, input.schema())?);
+        of => Err(call.refuse(format!("{name} must be a whole number for path and subtree, not {of}"))),
     }
-    Ok(if sides.len() > 1 { Some(coalesce(sides)) } else { sides.pop() })
 }
 
 #[derive(Default)]
@@ -171,7 +154,7 @@ impl Operands {
     }
 
     fn bind(&mut self, call: &Call, params: &WindowFunctionParams, schema: &DFSchema) -> Result<BoundCall> {
-        let filter = params.order_by.get(1).map(|key| key.expr.clone());
+        let filter = params.order_by.get(FILTER).map(|key| key.expr.clone());
         let mut value = match params.args.first() {
             Some(value) => value.clone(),
             None if call.function == Function::Count => lit(true),

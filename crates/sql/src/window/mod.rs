@@ -24,9 +24,11 @@ mod results;
 mod syntax;
 
 use datafusion::common::DataFusionError;
-pub use logical::Rewrite;
+pub use logical::{replace_marked, without_seq};
 pub use physical::Planner;
-pub use syntax::{explain, mark};
+pub use syntax::{
+    Candidates, MISPLACED, Marker, check_definitions, explain, inherit, name_a_window_in_qualify,
+};
 
 use crate::{Error, Place};
 

@@ -1,8 +1,8 @@
-//! Finds the calls over `path` and `subtree`, checks them, and marks them.
+//! Checks the calls over `path` and `subtree`, and marks them.
 //!
 //! ```text
 //! f(x) FILTER (WHERE c) OVER (path PARTITION BY p ROWS 3 PRECEDING)
-//! f(x) OVER (PARTITION BY p ORDER BY 'tree window 0', c ROWS UNBOUNDED PRECEDING)
+//! f(x) OVER (PARTITION BY p ORDER BY 'tree window 0', id, seq, c ROWS UNBOUNDED PRECEDING)
 //! ```
 //!
 //! The filter moves, since DataFusion allows none on `first_value` and `last_value`.
@@ -12,9 +12,8 @@ use std::ops::ControlFlow;
 use datafusion::common::DataFusionError;
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, DuplicateTreatment, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident,
-    NamedWindowDefinition, NamedWindowExpr, NullTreatment, OrderBy, OrderByExpr, OrderByKind, Query, Select,
-    SelectItem, SetExpr, Spanned, Statement, Value, VisitMut, VisitorMut, WindowFrame, WindowFrameBound,
-    WindowFrameUnits, WindowSpec, WindowType, visit_expressions,
+    NamedWindowDefinition, NamedWindowExpr, NullTreatment, OrderByExpr, Select, SelectItem, Spanned, Value,
+    WindowFrame, WindowFrameBound, WindowFrameUnits, WindowSpec, WindowType, visit_expressions,
 };
 
 use super::{Call, Frame, Function};
@@ -23,105 +22,64 @@ use crate::{Error, Place};
 
 /// The call's number follows it.
 pub const MARK: &str = "tree window ";
-
-pub fn mark(statement: &mut Statement) -> Result<Vec<Call>, Error> {
-    let mut marker = Marker::default();
-    match statement.visit(&mut marker) {
-        ControlFlow::Break(error) => Err(error),
-        ControlFlow::Continue(()) => Ok(marker.calls),
-    }
-}
+pub const MISPLACED: &str = "a window cannot be used here. Compute it in a subquery, and use that column";
 
 /// Replaces DataFusion's complaint about where a call stands, since it quotes the mark.
 pub fn explain(error: DataFusionError, calls: &[Call]) -> DataFusionError {
     let DataFusionError::Plan(message) = error.find_root() else { return error };
     let number = message.split_once(MARK).and_then(|(_, rest)| rest.split_once('"')?.0.parse::<usize>().ok());
     match number.and_then(|number| calls.get(number)) {
-        Some(call) => {
-            call.refuse("a window cannot be used here. Compute it in a subquery, and use that column")
-        }
+        Some(call) => call.refuse(MISPLACED),
         None => error,
     }
 }
 
-#[derive(Default)]
-struct Marker {
-    calls: Vec<Call>,
-    /// Calls that are written alike share a number, so that DataFusion sees that they are equal.
-    written: Vec<(ast::Function, WindowSpec)>,
-    /// The `WINDOW` clause of each enclosing `SELECT`.
-    scopes: Vec<Vec<NamedWindowDefinition>>,
+/// The columns of a `SELECT` that may say where a row lies, each with its full name.
+pub struct Candidates {
+    pub id: Vec<(String, Expr)>,
+    pub seq: Vec<(String, Expr)>,
 }
 
-impl VisitorMut for Marker {
-    type Break = Error;
-
-    /// `ORDER BY` lies outside the `SELECT`, but sees its windows.
-    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
-        let SetExpr::Select(select) = &mut *query.body else {
-            self.scopes.push(Vec::new());
-            return ControlFlow::Continue(());
-        };
-        self.scopes.push(select.named_window.clone());
-        for item in &mut select.projection {
-            // After DISTINCT, DataFusion sorts by a column that has a name only through that name.
-            if name_as_written(item)
-                && let SelectItem::ExprWithAlias { expr, alias } = item
-                && let Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) = &mut query.order_by
-            {
-                for key in keys.iter_mut().filter(|key| key.expr == *expr) {
-                    key.expr = Expr::Identifier(alias.clone());
-                }
-            }
-        }
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Error> {
-        self.scopes.pop();
-        ControlFlow::Continue(())
-    }
-
-    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
-        if let Some(window) = select.named_window.iter().find(|window| is_ours(&window.0)) {
-            let message = format!("the window {} is always defined. Choose another name", window.0);
-            return ControlFlow::Break(Error::invalid(message, Place::of(window.0.span)));
-        }
-        self.scopes.push(select.named_window.clone());
-        select.projection.iter_mut().for_each(|item| _ = name_as_written(item));
-        name_a_window_in_qualify(select);
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_select(&mut self, _: &mut Select) -> ControlFlow<Error> {
-        self.scopes.pop();
-        ControlFlow::Continue(())
-    }
-
-    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
-        if let Expr::Function(function) = expr
-            && let Err(message) = self.mark(function)
-        {
-            return ControlFlow::Break(Error::invalid(message, Place::of(function.name.span())));
-        }
-        ControlFlow::Continue(())
-    }
+#[derive(Default)]
+pub struct Marker {
+    /// By their numbers.
+    pub calls: Vec<Call>,
+    /// Calls that are written alike share a number, so that DataFusion sees that they are equal.
+    written: Vec<ast::Function>,
 }
 
 impl Marker {
-    fn mark(&mut self, function: &mut ast::Function) -> Result<(), String> {
-        let Some(window) = self.tree_window(function)? else { return Ok(()) };
+    /// Leaves all but a call over `path` or `subtree` as it is. [`inherit`] has seen each call.
+    pub fn mark(&mut self, expr: &mut Expr, candidates: &Candidates) -> Result<(), Error> {
+        let Expr::Function(function) = expr else { return Ok(()) };
+        let place = Place::of(function.name.span());
+        self.mark_call(function, candidates, place).map_err(|message| Error::invalid(message, place))
+    }
+
+    fn mark_call(
+        &mut self,
+        function: &mut ast::Function,
+        candidates: &Candidates,
+        place: Option<Place>,
+    ) -> Result<(), String> {
+        let window = match &function.over {
+            Some(WindowType::WindowSpec(window)) if window.window_name.is_some() => window.clone(),
+            _ => return Ok(()),
+        };
         let frame = frame_of(&window)?;
-        let call =
-            Call { function: function_of(function, frame)?, frame, place: Place::of(function.name.span()) };
-        let written = (function.clone(), window.clone());
-        let number = self.written.iter().position(|other| *other == written).unwrap_or_else(|| {
-            self.written.push(written);
+        let call = Call { function: function_of(function, frame)?, frame, place };
+        let id = only("id", &candidates.id)?.ok_or(
+            "path and subtree find a row's node by the column id. Keep it in the subquery or GROUP BY",
+        )?;
+        let seq = if frame == Frame::Subtree { None } else { only("seq", &candidates.seq)? };
+        let number = self.written.iter().position(|other| other == function).unwrap_or_else(|| {
+            self.written.push(function.clone());
             self.calls.push(call);
             self.calls.len() - 1
         });
         let mark = Expr::value(Value::SingleQuotedString(format!("{MARK}{number}")));
-        let keys = [mark].into_iter().chain(function.filter.take().map(|filter| *filter));
+        let keys = [mark, id, seq.unwrap_or(Expr::value(Value::Null))];
+        let keys = keys.into_iter().chain(function.filter.take().map(|filter| *filter));
         function.over = Some(WindowType::WindowSpec(WindowSpec {
             window_name: None,
             partition_by: window.partition_by,
@@ -136,42 +94,64 @@ impl Marker {
         }));
         Ok(())
     }
+}
 
-    /// The function's window with all that it inherits, if it builds on `path` or `subtree`.
-    fn tree_window(&self, function: &ast::Function) -> Result<Option<WindowSpec>, String> {
-        let mut window = match &function.over {
-            Some(WindowType::NamedWindow(name)) => alias_of(name),
-            Some(WindowType::WindowSpec(window)) => window.clone(),
-            None => return Ok(None),
-        };
-        let mut is_overridden = false;
-        // A definition can build only on an earlier one.
-        for NamedWindowDefinition(name, base) in self.scopes.last().into_iter().flatten().rev() {
-            if window.window_name.as_ref().map(normalized) != Some(normalized(name)) {
-                continue;
-            }
-            let base = match base {
-                NamedWindowExpr::NamedWindow(name) => alias_of(name),
-                NamedWindowExpr::WindowSpec(base) => base.clone(),
-            };
-            is_overridden |= !window.partition_by.is_empty() && !base.partition_by.is_empty();
-            is_overridden |= window.window_frame.is_some() && base.window_frame.is_some();
-            window.window_name = base.window_name;
-            window.partition_by.extend(base.partition_by);
-            window.order_by.extend(base.order_by);
-            window.window_frame = window.window_frame.or(base.window_frame);
-        }
-        match &window.window_name {
-            None => Ok(None),
-            Some(name) if !is_ours(name) => {
-                Err(format!("there is no window {name}. Use path or subtree, or define it"))
-            }
-            Some(_) if is_overridden => {
-                Err("a window cannot replace the PARTITION BY or ROWS that it inherits".into())
-            }
-            Some(_) => Ok(Some(window)),
+fn only(name: &str, candidates: &[(String, Expr)]) -> Result<Option<Expr>, String> {
+    if candidates.len() > 1 {
+        let names = Vec::from_iter(candidates.iter().map(|(name, _)| name.as_str())).join(" or ");
+        return Err(format!(
+            "{name} is ambiguous for path and subtree: it could be {names}. Keep only one, in a subquery"
+        ));
+    }
+    Ok(candidates.first().map(|(_, column)| column.clone()))
+}
+
+/// Of one `WINDOW` clause.
+pub fn check_definitions(windows: &[NamedWindowDefinition]) -> Result<(), Error> {
+    for (at, NamedWindowDefinition(name, _)) in windows.iter().enumerate() {
+        let is_repeated = windows[..at].iter().any(|other| normalized(&other.0) == normalized(name));
+        if is_ours(name) || is_repeated {
+            let when = if is_repeated { "already" } else { "always" };
+            let message = format!("the window {name} is {when} defined. Choose another name");
+            return Err(Error::invalid(message, Place::of(name.span)));
         }
     }
+    Ok(())
+}
+
+/// Writes out all that a call's window inherits. It keeps a name only if it builds on `path` or `subtree`, and says so.
+pub fn inherit(function: &mut ast::Function, definitions: &[NamedWindowDefinition]) -> Result<bool, String> {
+    let mut window = match function.over.take() {
+        Some(WindowType::NamedWindow(name)) => alias_of(&name),
+        Some(WindowType::WindowSpec(window)) => window,
+        None => return Ok(false),
+    };
+    // A definition can build only on an earlier one.
+    for NamedWindowDefinition(name, base) in definitions.iter().rev() {
+        if window.window_name.as_ref().map(normalized) != Some(normalized(name)) {
+            continue;
+        }
+        let base = match base {
+            NamedWindowExpr::NamedWindow(name) => alias_of(name),
+            NamedWindowExpr::WindowSpec(base) => base.clone(),
+        };
+        if !window.partition_by.is_empty() && !base.partition_by.is_empty()
+            || !window.order_by.is_empty() && !base.order_by.is_empty()
+            || window.window_frame.is_some() && base.window_frame.is_some()
+        {
+            return Err("a window cannot replace the PARTITION BY, ORDER BY or ROWS that it inherits".into());
+        }
+        window.window_name = base.window_name;
+        window.partition_by.extend(base.partition_by);
+        window.order_by.extend(base.order_by);
+        window.window_frame = window.window_frame.or(base.window_frame);
+    }
+    if let Some(name) = window.window_name.as_ref().filter(|name| !is_ours(name)) {
+        return Err(format!("there is no window {name}. Use path or subtree, or define it"));
+    }
+    let is_along_tree = window.window_name.is_some();
+    function.over = Some(WindowType::WindowSpec(window));
+    Ok(is_along_tree)
 }
 
 fn frame_of(window: &WindowSpec) -> Result<Frame, String> {
@@ -243,23 +223,6 @@ fn function_of(call: &ast::Function, frame: Frame) -> Result<Function, String> {
     Ok(function)
 }
 
-/// Without this, a column's name would show the mark, or the function behind `->`. Says whether it gave a name.
-fn name_as_written(item: &mut SelectItem) -> bool {
-    let SelectItem::UnnamedExpr(expr) = item else { return false };
-    let search = visit_expressions(expr, |expr| match expr {
-        Expr::Function(ast::Function { over: Some(_), .. })
-        | Expr::BinaryOp { op: BinaryOperator::Arrow | BinaryOperator::LongArrow, .. } => {
-            ControlFlow::Break(())
-        }
-        _ => ControlFlow::Continue(()),
-    });
-    if search.is_break() {
-        *item =
-            SelectItem::ExprWithAlias { alias: Ident::with_quote('"', expr.to_string()), expr: expr.clone() };
-    }
-    search.is_break()
-}
-
 /// No path has more rows than a `u32` counts, so a larger number means the same.
 fn whole_number(expr: &Expr) -> Option<u32> {
     let Expr::Value(value) = expr else { return None };
@@ -277,7 +240,7 @@ fn is_ours(window: &Ident) -> bool {
 
 /// DataFusion refuses a `QUALIFY` that names no window, even if the `SELECT` has one. So it gets
 /// `AND (true OR window IS NULL)`, which the optimiser removes again.
-fn name_a_window_in_qualify(select: &mut Select) {
+pub fn name_a_window_in_qualify(select: &mut Select) {
     let has_window = |expr: &Expr| {
         let stop = |expr: &Expr| match expr {
             Expr::Function(ast::Function { over: Some(_), .. }) => ControlFlow::Break(()),

@@ -1,6 +1,7 @@
 //! Queries on trees in memory. It is one program, since linking DataFusion takes a while.
 
 mod campaign;
+mod dialect;
 mod kit;
 mod questions;
 mod refusals;

@@ -73,6 +73,10 @@ impl Tables {
     #[boxed]
     pub async fn scan(&self, scan: sql::Scan) -> Result<(Caveats, Outputs<Finding>)> {
         let (survey, caveats) = (self.survey().await, self.caveats(&scan).await?);
+        // It asks only which kinds are unknown, and no pruning can take a row from it.
+        if scan.within == Within::Tree && scan.hints.ids.as_ref().is_some_and(|ids| ids.is_empty()) {
+            return Ok((Caveats { thinned: false, ..caveats }, stream::empty().boxed()));
+        }
         if let Some(totals) = self.totals(&scan) {
             return Ok((caveats, stream::iter([Ok(Finding::Totals(totals))]).boxed()));
         }

@@ -1,0 +1,228 @@
+//! A whole number is exact, or the query fails. Left to itself, DataFusion wraps sums around, and rounds ids to floats.
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::{ArrayRef, AsArray, Decimal128Array};
+use datafusion::arrow::compute::kernels::numeric;
+use datafusion::arrow::compute::{CastOptions, cast_with_options, try_binary};
+use datafusion::arrow::datatypes::{DataType, Decimal128Type};
+use datafusion::arrow::error::ArrowError;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{
+    BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, Volatility, binary_expr, cast, lit,
+};
+
+use super::written::is_written;
+use super::{columns, function, named_as, project, rewrite_node, rewrite_plan};
+use crate::Error;
+
+/// Up to here, a float holds every whole number.
+const EXACT_IN_A_FLOAT: u64 = 1 << f64::MANTISSA_DIGITS;
+/// It holds any id and any `bigint`.
+const WIDE: DataType = DataType::Decimal128(20, 0);
+const WIDEST: DataType = DataType::Decimal128(38, 0);
+const TOO_LARGE: &str = "is too large for its type. Cast its values to decimal(38, 0) or double";
+
+pub fn check_arithmetic(plan: LogicalPlan) -> Result<LogicalPlan> {
+    rewrite_plan(plan, arithmetic)?.transform_up_with_subqueries(sums).data()
+}
+
+/// Of the casts that DataFusion has added.
+pub fn check_casts(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let of_keys = |plan| match plan {
+        // Those of `EXCEPT` and `INTERSECT`.
+        LogicalPlan::Join(ref join) if !join.on.is_empty() => {
+            let schema = merge_schema(&plan.inputs());
+            plan.map_expressions(|key| without_rounding(key, true, &schema))
+        }
+        plan => Ok(Transformed::no(plan)),
+    };
+    rewrite_plan(plan, casts)?.transform_up_with_subqueries(of_keys).data()
+}
+
+/// An id, or what arithmetic makes of one.
+fn is_wide(of: &DataType) -> bool {
+    matches!(of, DataType::UInt64 | DataType::Decimal128(20.., 0))
+}
+
+fn arithmetic(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    use Operator::{BitwiseShiftLeft, BitwiseShiftRight, Divide, Minus, Multiply, Plus};
+    let (left, op, right) = match &expr {
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) if !op.is_logic_operator() => {
+            (&**left, *op, &**right)
+        }
+        Expr::Negative(value) => (&lit(0), Minus, &**value),
+        // Adding zero makes -0.0 the same value as 0.0.
+        Expr::AggregateFunction(call)
+            if call.params.distinct
+                && call.func.name() == "count"
+                && call.params.args[0].get_type(schema)?.is_floating() =>
+        {
+            let mut call = call.clone();
+            call.params.args[0] = call.params.args[0].clone() + lit(0.0);
+            return Ok(Transformed::yes(Expr::AggregateFunction(call)));
+        }
+        _ => return Ok(Transformed::no(expr)),
+    };
+    if !matches!(op, Plus | Minus | Multiply | Divide | BitwiseShiftLeft | BitwiseShiftRight) {
+        return Ok(Transformed::no(expr));
+    }
+    let is_whole = |operand: &Expr| {
+        let operand = if let Expr::Cast(cast) = operand { &*cast.expr } else { operand };
+        !is_written(operand) && operand.get_type(schema).is_ok_and(|of| of.is_integer() || is_wide(&of))
+    };
+    let (of, args) = (expr.get_type(schema)?, vec![left.clone(), right.clone()]);
+    Ok(Transformed::yes(match op {
+        // A parent's id may be the greater one.
+        Minus if of == DataType::UInt64 => {
+            binary_expr(cast(left.clone(), WIDE), op, cast(right.clone(), WIDE))
+        }
+        Plus if of.is_integer() => checked(op, of, args, |a, b| numeric::add(a, b)),
+        Minus if of.is_integer() => checked(op, of, args, |a, b| numeric::sub(a, b)),
+        Multiply if of.is_integer() => checked(op, of, args, |a, b| numeric::mul(a, b)),
+        // It drops the fraction, as for other whole numbers.
+        Divide if of.is_decimal() && is_whole(left) && is_whole(right) => {
+            let of = match left.get_type(schema)? {
+                DataType::Decimal128(digits, _) => DataType::Decimal128(digits.max(20), 0),
+                _ => WIDEST,
+            };
+            widely(op, of, args, i128::checked_div)
+        }
+        BitwiseShiftLeft if of.is_integer() => {
+            widely(op, of, args, |value, by| value.checked_mul(2i128.checked_pow(by.try_into().ok()?)?))
+        }
+        BitwiseShiftRight if of.is_integer() => {
+            widely(op, of, args, |value, by| Some(value >> u64::try_from(by).ok()?.min(127)))
+        }
+        _ => return Ok(Transformed::no(expr)),
+    }))
+}
+
+type Kernel = fn(&ArrayRef, &ArrayRef) -> Result<ArrayRef, ArrowError>;
+
+fn checked(op: Operator, of: DataType, args: Vec<Expr>, kernel: Kernel) -> Expr {
+    function::call(op.to_string(), of.clone(), Volatility::Immutable, args, move |args| {
+        let result = kernel(&exactly(&args[0], &of)?, &exactly(&args[1], &of)?);
+        Ok(result.map_err(|_| Error::invalid(format!("the result of {op} {TOO_LARGE}"), None))?)
+    })
+}
+
+fn widely(op: Operator, of: DataType, args: Vec<Expr>, apply: fn(i128, i128) -> Option<i128>) -> Expr {
+    function::call(op.to_string(), of.clone(), Volatility::Immutable, args, move |args| {
+        let (left, right) = (exactly(&args[0], &WIDEST)?, exactly(&args[1], &WIDEST)?);
+        let (left, right) = (left.as_primitive::<Decimal128Type>(), right.as_primitive::<Decimal128Type>());
+        let fail = |a, b| ArrowError::ComputeError(format!("{a} {op} {b} has no value"));
+        let results: Decimal128Array = try_binary(left, right, |a, b| apply(a, b).ok_or_else(|| fail(a, b)))?;
+        let results: ArrayRef = Arc::new(results.with_data_type(WIDEST));
+        Ok(exactly(&results, &of)
+            .map_err(|_| Error::invalid(format!("the result of {op} {TOO_LARGE}"), None))?)
+    })
+}
+
+/// Fails where Arrow's `cast` would give null.
+pub fn exactly(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    Ok(cast_with_options(values, to, &CastOptions { safe: false, ..Default::default() })?)
+}
+
+/// Adds in a type that no number of rows can fill, and checks the result on its way back.
+fn sums(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    if !matches!(plan, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_)) {
+        return Ok(Transformed::no(plan));
+    }
+    let before = plan.schema().clone();
+    let widened = rewrite_node(plan, |mut expr, schema| {
+        let (name, args) = match &mut expr {
+            Expr::AggregateFunction(call) => (call.func.name(), &mut call.params.args),
+            Expr::WindowFunction(call) => (call.fun.name(), &mut call.params.args),
+            _ => return Ok(Transformed::no(expr)),
+        };
+        let ("sum" | "avg", [value]) = (name, &mut args[..]) else { return Ok(Transformed::no(expr)) };
+        let wider = match value.get_type(schema)? {
+            of if of.is_integer() => WIDE,
+            DataType::Decimal128(29.., places) => DataType::Decimal256(50, places),
+            _ => return Ok(Transformed::no(expr)),
+        };
+        *value = cast(value.clone(), wider);
+        Ok(Transformed::yes(expr))
+    })?;
+    if !widened.transformed {
+        return Ok(widened);
+    }
+    let plan = widened.data.recompute_schema()?;
+    let narrowed = columns(plan.schema()).into_iter().enumerate().map(|(at, column)| {
+        let of = before.field(at).data_type().clone();
+        if of == *plan.schema().field(at).data_type() {
+            return column;
+        }
+        function::call("narrow", of.clone(), Volatility::Immutable, vec![column], move |args| {
+            Ok(exactly(&args[0], &of).map_err(|_| Error::invalid(format!("a sum {TOO_LARGE}"), None))?)
+        })
+    });
+    let narrowed = named_as(narrowed, &before);
+    project(plan, narrowed).map(Transformed::yes)
+}
+
+/// It looks at the casts right below `expr`, since their use decides.
+fn casts(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    let is_small = |side: &Expr| matches!(side.as_literal(), Some(ScalarValue::Float64(Some(it))) if it.abs() < EXACT_IN_A_FLOAT as f64);
+    match expr {
+        // By its digits, since 0.1 as a float is 0.1000000000000000055.
+        Expr::Cast(mut it)
+            if it.field.data_type().is_decimal() && it.expr.get_type(schema)?.is_floating() =>
+        {
+            it.expr = Box::new(cast(*it.expr, DataType::Utf8));
+            Ok(Transformed::yes(Expr::Cast(it)))
+        }
+        _ if is_written(&expr) => Ok(Transformed::no(expr)),
+        // No id is rounded past such a number.
+        Expr::BinaryExpr(ref it)
+            if it.op.negate().is_some() && (is_small(&it.left) || is_small(&it.right)) =>
+        {
+            Ok(Transformed::no(expr))
+        }
+        expr => {
+            use Operator::{Eq, IsDistinctFrom, IsNotDistinctFrom, NotEq};
+            let needs_all_digits = match &expr {
+                Expr::BinaryExpr(it) => matches!(it.op, Eq | NotEq | IsDistinctFrom | IsNotDistinctFrom),
+                Expr::InList(it) => !it.list.iter().all(is_small),
+                Expr::ScalarFunction(call) => ["ceil", "floor", "trunc"].contains(&call.name()),
+                _ => false,
+            };
+            expr.map_children(|part| without_rounding(part, needs_all_digits, schema))
+        }
+    }
+}
+
+/// Makes a cast of an id to a float fail where it would round. `time / 1e9` must work, so a `bigint` is checked only
+/// if all its digits are needed.
+fn without_rounding(expr: Expr, needs_all_digits: bool, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    let is_checked = |of: DataType| is_wide(&of) || needs_all_digits && of == DataType::Int64;
+    let (value, of) = match expr {
+        Expr::Cast(Cast { expr, field })
+            if field.data_type().is_floating() && is_checked(expr.get_type(schema)?) =>
+        {
+            (*expr, field.data_type().clone())
+        }
+        expr => return Ok(Transformed::no(expr)),
+    };
+    let round: fn(i128) -> i128 =
+        if of == DataType::Float64 { |it| it as f64 as i128 } else { |it| it as f32 as i128 };
+    Ok(Transformed::yes(function::call(
+        "float",
+        of.clone(),
+        Volatility::Immutable,
+        vec![value],
+        move |args| {
+            let values = exactly(&args[0], &WIDEST)?;
+            let mut values = values.as_primitive::<Decimal128Type>().iter().flatten();
+            if let Some(value) = values.find(|&value| round(value) != value) {
+                let message =
+                    format!("{value} would be rounded to a float. Use whole numbers, or cast it to double");
+                return Err(Error::invalid(message, None).into());
+            }
+            exactly(&args[0], &of)
+        },
+    )))
+}
