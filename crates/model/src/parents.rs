@@ -1,7 +1,9 @@
 //! A parent, its child and its grandchild, each in another partition and log.
 //!
 //! A node's owner asks its parent's owner, writes, and then checks the proof that it was given. The owner that has committed
-//! the parent gives its mark. An heir first checks the ties that it has inherited, and is asked again after the write.
+//! the parent gives its mark. Any other first checks the ties of what it has read, and is asked again after the write.
+//! Only an heir's epoch shows that the store has not gone back since that check, so other owners' ties are checked anew.
+//! An heir answers its own writers, be it for a new node, a resend or a seal, only after a check that follows its takeover.
 //! A merge needs a search for orphans, unless an earlier one still holds, and has seen the piece if that is inherited.
 //!
 //! An owner that is late only takes no step. A log is one key here, since `look` has the details.
@@ -26,6 +28,8 @@ enum Append {
     Unsent,
     Sent(Proof),
     Written(Proof, u8),
+    /// Its checks have passed, and its record meets a stall. Only a variant relies on those checks afterwards.
+    Stalled(u8),
     Acknowledged(u8),
 }
 
@@ -41,6 +45,10 @@ enum Owner {
     #[default]
     Writer,
     Dead,
+    /// It has read the node, and has not taken the partition over.
+    Reader {
+        is_rooted: bool,
+    },
     Heir {
         has_node: bool,
         is_rooted: bool,
@@ -84,12 +92,24 @@ impl<const ALONE: bool> Parents<ALONE> {
             (Owner::Heir { has_node: true, .. }, _) => {
                 self.has(node) && (self.store[node].has_heir || without == "the heir's look at its epoch")
             }
+            // It knows no nonce.
+            (Owner::Reader { .. }, _) => self.has(node),
             _ => false,
         }
     }
 
+    /// The same, and the ties that its owner hands back hold too.
+    fn is_found(&self, node: usize, without: &str) -> bool {
+        let hands_back = match self.owners[node] {
+            Owner::Heir { is_rooted, .. } => !is_rooted && without != "following an heir's ties",
+            Owner::Reader { is_rooted } => !is_rooted || without != "following a reader's ties each time",
+            _ => false,
+        };
+        self.is_confirmed(node, without) && (!hands_back || self.ties_hold(node, without))
+    }
+
     fn ties_hold(&self, node: usize, without: &str) -> bool {
-        node == 0 || self.is_confirmed(node - 1, without)
+        node == 0 || self.is_found(node - 1, without)
     }
 
     /// What the owner of this parent gives with it.
@@ -102,7 +122,9 @@ impl<const ALONE: bool> Parents<ALONE> {
             (Owner::Writer, Append::Written(_, nonce)) if without == "the parent's own checks" => {
                 Some(Proof::Mark(nonce))
             }
-            (Owner::Heir { has_node: true, is_rooted: true, .. }, _) => Some(Proof::Tie),
+            (Owner::Heir { has_node: true, is_rooted: true, .. } | Owner::Reader { is_rooted: true }, _) => {
+                Some(Proof::Tie)
+            }
             _ => None,
         }
     }
@@ -113,7 +135,7 @@ impl<const ALONE: bool> Parents<ALONE> {
             Proof::Mark(_) if without == "the mark's nonce" => self.has(parent),
             Proof::Mark(nonce) => self.store[parent].node == nonce || without == "checking the mark",
             Proof::Tie if without == "waiting for the owner" => self.has(parent),
-            Proof::Tie => self.is_confirmed(parent, without) || without == "asking again after the write",
+            Proof::Tie => self.is_found(parent, without) || without == "asking again after the write",
         }
     }
 
@@ -170,13 +192,56 @@ impl<const ALONE: bool> Parents<ALONE> {
                     t.appends[node] = Append::Acknowledged(nonce);
                     t.has_acknowledged_an_orphan = !self.has_parent_of(node) || must_know && self.lacks_an_ancestor_of(node);
                 });
+                if without == "a new check after a stall" {
+                    step!(out, self, "stall", t => t.appends[node] = Append::Stalled(nonce));
+                }
+            }
+            Append::Stalled(nonce) if self.store[node].node == nonce => {
+                step!(out, self, "ACK", t => t.has_acknowledged_an_orphan = !self.has_parent_of(node));
+            }
+            _ => {}
+        }
+    }
+
+    fn successor_steps(&self, node: usize, without: &str, out: &mut Vec<(&'static str, Self)>) {
+        let heir = |is_rooted| Owner::Heir {
+            has_node: self.has(node),
+            is_rooted,
+            came_after_the_loss: self.is_back,
+        };
+        match self.owners[node] {
+            Owner::Dead => {
+                step!(out, self, "take over", t => (t.store[node].has_heir, t.owners[node]) = (true, heir(false)));
+                if self.has(node) {
+                    step!(out, self, "read", t => t.owners[node] = Owner::Reader { is_rooted: false });
+                }
+            }
+            Owner::Reader { is_rooted } => {
+                let stays_rooted = is_rooted && without == "a new check after a takeover";
+                step!(out, self, "take over", t => (t.store[node].has_heir, t.owners[node]) = (true, heir(stays_rooted)));
+                if self.ties_hold(node, without) {
+                    step!(out, self, "reader checks", t => t.owners[node] = Owner::Reader { is_rooted: true });
+                }
+            }
+            Owner::Heir { has_node: true, is_rooted, came_after_the_loss } => {
+                if self.ties_hold(node, without) || self.store[node].is_noted || without == "the heir's check"
+                {
+                    step!(out, self, "heir checks", t => t.owners[node] = Owner::Heir { has_node: true, is_rooted: true, came_after_the_loss });
+                }
+                // An heir that takes its own later commit for a check is the same variant.
+                let may_answer = is_rooted || without == "the heir's check before any answer";
+                if may_answer && self.is_confirmed(node, without) && !ALONE {
+                    step!(out, self, "heir ANSWERS", t => t.has_acknowledged_an_orphan = self.lacks_an_ancestor_of(node));
+                }
             }
             _ => {}
         }
     }
 
     fn merge_steps(&self, without: &str, out: &mut Vec<(&'static str, Self)>) {
-        let is_clean = (0..NODES).all(|node| !self.has(node) || self.ties_hold(node, without));
+        // Merges are safe even if no tie is followed further.
+        let has_parent = |node: usize| node == 0 || self.is_confirmed(node - 1, without);
+        let is_clean = (0..NODES).all(|node| !self.has(node) || has_parent(node));
         if is_clean {
             step!(out, self, "search", t => (t.is_searched, t.searched) = (true, self.store.map(|stored| stored.node != 0)));
         }
@@ -189,7 +254,7 @@ impl<const ALONE: bool> Parents<ALONE> {
         for node in (0..NODES).filter(|&node| may_merge && self.has(node)) {
             let is_seen =
                 is_clean || self.searched[node] || without == "a search that has seen an inherited piece";
-            if is_own(node) || is_seen && self.ties_hold(node, without) {
+            if is_own(node) || is_seen && has_parent(node) {
                 step!(out, self, "MERGE", t => t.has_merged_an_orphan = self.lacks_an_ancestor_of(node));
             }
         }
@@ -209,19 +274,7 @@ impl<const ALONE: bool> Model for Parents<ALONE> {
                         t.is_searched &= without == "a new search for new owners";
                     });
                 }
-                Owner::Dead => step!(out, self, "take over", t => {
-                    t.store[node].has_heir = true;
-                    t.owners[node] = Owner::Heir { has_node: self.has(node), is_rooted: false, came_after_the_loss: self.is_back };
-                }),
-                Owner::Heir { has_node: true, is_rooted: false, came_after_the_loss } => {
-                    if self.ties_hold(node, without)
-                        || self.store[node].is_noted
-                        || without == "the heir's check"
-                    {
-                        step!(out, self, "heir checks", t => t.owners[node] = Owner::Heir { has_node: true, is_rooted: true, came_after_the_loss });
-                    }
-                }
-                Owner::Heir { .. } => {}
+                _ => self.successor_steps(node, without, out),
             }
         }
     }
@@ -262,6 +315,10 @@ fn a_store_that_goes_back_gets_no_orphan_acknowledged_or_merged() {
         "the heir's look at its epoch",
         "a new search for new owners",
         "a search that has seen an inherited piece",
+        "the heir's check before any answer",
+        "a new check after a takeover",
+        "following an heir's ties",
+        "following a reader's ties each time",
     ]);
 }
 
@@ -269,4 +326,5 @@ fn a_store_that_goes_back_gets_no_orphan_acknowledged_or_merged() {
 fn nor_does_one_of_several_stores_that_goes_back_alone() {
     assert_safe::<Parents<true>>();
     assert_needed::<Parents<true>>(&RULES);
+    assert_needed::<Parents<true>>(&["a new check after a stall"]);
 }

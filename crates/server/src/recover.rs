@@ -65,10 +65,14 @@ pub async fn run_recover(
     let Findings { whole, has_lost_objects } = findings.into_inner();
     // The next attempt has more to go by.
     let is_decided = !has_lost_objects && !failures.iter().any(|(_, error)| may_pass(error));
-    if !whole.is_empty() && (failover || is_decided && !is_running.await??) {
+    let ends_all = failover || !whole.is_empty() && is_decided && !is_running.await??;
+    if ends_all {
         let verb = if dry_run { "would end" } else { "ended" };
         for tree in rootline_engine::end_streams(environment.clone(), &whole, dry_run).await? {
             say(format!("{tree}: {verb} its streams, since a failover may have lost appends; {ADVICE}"));
+        }
+        if !are_named && !dry_run && failures.is_empty() {
+            rootline_engine::forget_rollbacks(environment.clone()).await?;
         }
     } else if !whole.is_empty() && is_decided {
         say("the writers of whole trees go on; if the store has gone back, run this with --failover"

@@ -13,6 +13,8 @@ pub enum Object {
     Witness,
     /// It shows that a node has had a witness.
     Birth,
+    /// A node's note that the store has gone back.
+    Rollback,
     /// A key of the record of how far a log is acknowledged.
     Acks,
     /// A copy of the starts of the pieces in some slots of a log.
@@ -55,6 +57,7 @@ impl Object {
             ["probes", ..] => Some(Object::Probe),
             ["witnesses", _] => Some(Object::Witness),
             ["births", _] => Some(Object::Birth),
+            ["rollbacks", _] => Some(Object::Rollback),
             ["acks", _, _] => Some(Object::Acks),
             ["checkpoints", _, _] => Some(Object::Checkpoint),
             ["catalog", _] => Some(Object::Descriptor),

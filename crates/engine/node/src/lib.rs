@@ -44,7 +44,7 @@ pub use query::across::{Chunks, Evaluate, Evaluator, Outputs, Reduce, StartReduc
 pub use query::{Fold, PathReply};
 pub use repair::{
     GivenUp, RECOVERIES_AT_ONCE, Recovered, VerifyOptions, are_nodes_running, check_files, end_streams,
-    recover, recover_logs, verify,
+    forget_rollbacks, recover, recover_logs, verify,
 };
 pub use store::refuse_beside_another_release;
 pub use store::{REWRITE_INTERVAL, Throttling, is_hedge, is_urgent, note_next_page};

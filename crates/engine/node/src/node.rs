@@ -143,14 +143,17 @@ impl Node {
         self.0.membership.leave().await;
     }
 
-    /// Ends when the node has found that it must not go on, and gives the cause. It first puts back
-    /// what its last requests have taken from a restored store, and gives its recoveries a moment to finish their cuts.
+    /// Ends when the node has found that it must not go on, and gives the cause. It first leaves a note of a rollback,
+    /// puts back what its last requests have taken from a restored store, and gives its recoveries a moment to finish their cuts.
     #[boxed]
     pub async fn stopped(&self) -> Error {
         let Storage { runtime, settings, spares, .. } = &*self.0.storage;
         let cause = runtime.stopped().await;
-        // guard stops-end-the-uptime: drop
-        self.0.membership.end_uptime().await;
+        // guard stops-end-the-uptime: `self.0.membership.end_uptime()` -> `async {}`
+        let uptime = self.0.membership.end_uptime();
+        if let ((), Err(error)) = futures::join!(uptime, self.0.storage.note_if_gone_back()) {
+            tracing::warn!(%error, "could not leave a note of a rollback; run `rootline recover --failover` if there was one");
+        }
         let settled = futures::future::join(spares.reserve(u64::MAX), self.0.recovering.lock());
         let _or_not_in_time = tokio::time::timeout(settings.store_deadline, settled).await;
         cause

@@ -21,8 +21,8 @@ use futures::future::BoxFuture;
 use rootline_protocol::Result;
 
 pub use self::recover::{
-    GivenUp, RECOVERIES_AT_ONCE, Recovered, are_nodes_running, check_files, end_streams, keep_recovering,
-    recover, recover_logs,
+    GivenUp, RECOVERIES_AT_ONCE, Recovered, are_nodes_running, check_files, end_streams, forget_rollbacks,
+    keep_recovering, recover, recover_logs,
 };
 pub use self::verify_command::{VerifyOptions, verify};
 use crate::partition::{Partition, Repairs, View};

@@ -33,6 +33,9 @@ pub const PROJECTS: &str = "projects";
 pub const PROBES: &str = "probes";
 pub const WITNESSES: &str = "witnesses";
 pub const BIRTHS: &str = "births";
+pub const ROLLBACKS: &str = "rollbacks";
+/// The note that a node has found the store to have gone back.
+pub const ROLLBACK: &str = "rollbacks/last";
 /// The folders of a place's keys.
 const COPIES: [&str; 3] = ["log-a/", "log-b/", "log-c/"];
 

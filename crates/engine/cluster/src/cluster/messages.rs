@@ -138,7 +138,7 @@ pub enum Lookup {
 
 #[derive(Serialize, Deserialize)]
 pub enum AboutTies {
-    /// Does the store have their parents now?
+    /// Does the store have their parents now? The reply has the further ties on which that rests.
     Confirm(Ties),
     /// Which fewer ties stand for these?
     Shorten(Ties),

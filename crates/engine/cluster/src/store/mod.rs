@@ -20,9 +20,9 @@ mod verdict;
 mod witness;
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 pub use ballast::Ballast;
@@ -83,6 +83,8 @@ struct Inner {
     suspects: Suspects,
     roster_keys: roster::Keys,
     written_late: Mutex<BTreeSet<Folder>>,
+    /// The first object to which this node has found a write lost.
+    lost: OnceLock<Path>,
     /// Of the writes that the store has taken.
     stored_bytes: AtomicU64,
 }
@@ -111,6 +113,7 @@ impl Store {
             suspects: Suspects::default(),
             roster_keys: Default::default(),
             written_late: Mutex::default(),
+            lost: OnceLock::new(),
             stored_bytes: 0.into(),
         }))
     }
@@ -335,8 +338,14 @@ impl Store {
             "the object store has lost a write to {path}: it was restored, emptied or replaced by an older \
              copy. This node must be started again, since what it remembers no longer holds"
         ));
+        self.0.lost.get_or_init(|| path.clone());
         self.runtime().stop(cause.clone());
         cause
+    }
+
+    /// The object for which this node has stopped in that way.
+    pub fn lost_object(&self) -> Option<&Path> {
+        self.0.lost.get()
     }
 
     /// Creates an object that never changes. The same bytes may be there already, but no others are replaced.

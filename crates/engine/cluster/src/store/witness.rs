@@ -135,6 +135,21 @@ impl Witness {
         self.reads.fresh(self.store.runtime(), trace, read).await
     }
 
+    /// Whether the witness or the roster is older than this node knows it. Unlike the other checks, it writes nothing.
+    #[boxed]
+    pub async fn shows_a_rollback(&self) -> Result<bool> {
+        let (written, roster) = (self.written.load(SeqCst), self.roster.load(SeqCst));
+        for path in self.paths() {
+            let count = self.store.load::<StoredWitness>(&path, &Trace::default()).await?.count;
+            if count < written
+                && (count > 0 || !self.store.lists(&names::birth_of(&path, self.stores())).await?)
+            {
+                return Ok(true);
+            }
+        }
+        Ok((1..roster).contains(&self.store.load_roster().await?.version))
+    }
+
     /// Succeeds if the store that holds `object` has lost nothing.
     pub async fn confirm_store_of(&self, object: &Path) -> Result<()> {
         let written = self.written.load(SeqCst);

@@ -22,6 +22,11 @@ impl Ingest {
     ) -> Result<Routed<NodeId>> {
         tree.finish_close().await?;
         let (partition, trace) = (tree.partition(partition_of(tree, command)?), &Trace::default());
+        let routed = |value| Routed {
+            value,
+            owner: self.membership.me.url.clone(),
+            tree: tree.incarnation_of_streams(),
+        };
         let value = match *command {
             Command::Append(ref batch) | Command::HandOver(ref batch) => {
                 // guard resends-to-closed-trees: if true || $
@@ -34,8 +39,6 @@ impl Ingest {
                         Code::Removed.error("these ids were saved, and pruning has removed some of them");
                     return Err(if was_saved { removed } else { tree.closed() });
                 }
-                // It may have landed beside a failed check of its parents, and a snapshot checks those.
-                tree.snapshot(trace).await?;
                 batch.end_id()
             }
             Command::Seal { first_id } => {
@@ -54,9 +57,12 @@ impl Ingest {
                 tree.saved_from(end, usize::MAX, trace).await?.last().map_or(end, |removed| removed.end)
             }
             // Nothing more will come, and the append that follows gets the answer.
-            Command::AwaitTurn { .. } | Command::AwaitSaved { .. } => 0,
+            Command::AwaitTurn { .. } | Command::AwaitSaved { .. } => return Ok(routed(0)),
             Command::Open { .. } => return Err(tree.closed()),
         };
-        Ok(Routed { value, owner: self.membership.me.url.clone(), tree: tree.incarnation_of_streams() })
+        // A stored node may have landed without its parent, and a snapshot checks that.
+        // guard closed-trees-answer-below-no-orphan: drop
+        tree.snapshot(trace).await?;
+        Ok(routed(value))
     }
 }

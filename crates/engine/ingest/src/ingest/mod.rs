@@ -175,19 +175,21 @@ impl Ingest {
         };
         // guard stalled-logs-refuse: drop
         owner.unless_stalled()?;
-        let outcome = match command {
-            Command::Append(ref batch) | Command::HandOver(ref batch) => {
-                let is_hand_over = matches!(command, Command::HandOver(_));
-                owner.append(batch, is_hand_over, ahead, &self.parents, &self.room).await
+        let run = async {
+            match command {
+                Command::Append(ref batch) | Command::HandOver(ref batch) => {
+                    let is_hand_over = matches!(command, Command::HandOver(_));
+                    owner.append(batch, is_hand_over, ahead, &self.parents, &self.room).await
+                }
+                Command::Seal { first_id } => owner.seal(first_id, &self.parents).boxed().await,
+                Command::AwaitTurn { first_id } => owner.await_turn(first_id).boxed().await,
+                Command::AwaitSaved { ids, wait, or_queued } => {
+                    owner.await_saved(ids, wait, or_queued).boxed().await
+                }
+                Command::Open { .. } => unreachable!("it needs no owner yet"),
             }
-            Command::Seal { first_id } => owner.seal(first_id, &self.parents).boxed().await,
-            Command::AwaitTurn { first_id } => owner.await_turn(first_id).boxed().await,
-            Command::AwaitSaved { ids, wait, or_queued } => {
-                owner.await_saved(ids, wait, or_queued).boxed().await
-            }
-            Command::Open { .. } => unreachable!("it needs no owner yet"),
         };
-        owner.prove(outcome).await
+        owner.prove(run).await
     }
 
     /// The stream may be in another of this node's partitions, if the caller of a slow opening has left it there.
@@ -205,7 +207,7 @@ impl Ingest {
             let key = tree.key(partition);
             let owner = ingest.owner(tree, partition).await?;
             owner.unless_stalled()?;
-            let first_id = owner.prove(owner.open_stream(ingest.membership.digest(key)).await).await?;
+            let first_id = owner.prove(owner.open_stream(ingest.membership.digest(key))).await?;
             Ok((Arc::downgrade(&owner), first_id))
         };
         Ok(self.slow_openings.run(&self.storage.runtime, id, open.boxed()).await?.1)

@@ -3,7 +3,7 @@
 //! An owner may have been replaced without knowing it, and what it has queued may never be committed. So no
 //! answer leaves before a commit of its own, which comes after all that was queued and which a replaced owner
 //! cannot make. [`Owner::prove`] sees to that for every refusal. Only the retry of a slow command that it has
-//! committed needs none.
+//! committed needs none. Nor does any answer leave before the inherited pieces are known to descend from no lost node.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, join, try_join_all, try_join3};
+use futures::future::{BoxFuture, join3, try_join, try_join_all, try_join3};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rootline_protocol::{Batch, Code, Error, NodeId, Received, Result, limits};
@@ -35,6 +35,7 @@ use crate::base::fault::broken_links;
 use crate::base::{Caller, Trace, id};
 use crate::catalog::{Tree, note_name, unknown_tree};
 use crate::format::file::Item;
+use crate::format::ties::Tie;
 use crate::jobs::Nudger;
 use crate::lsm::{OwnEpoch, Partition};
 use crate::skiptree::PackedBlock;
@@ -91,15 +92,17 @@ impl Owner {
             }
         };
         // Trees of release 0.4.0 get the second record of their names here.
-        let (tenure, noted) = join(take_over.boxed(), note_name(&tree.storage, &tree.name, tree.id)).await;
+        let noted = note_name(&tree.storage, &tree.name, tree.id);
+        let (tenure, noted, rollback) = join3(take_over.boxed(), noted, tree.last_rollback()).await;
         // Even a takeover that failed may have left a fence to merge.
         nudger.note_takeover();
-        let tenure = noted.and(tenure)?;
+        let (tenure, rollback) = (noted.and(tenure)?, rollback?);
         tree.seek_inherited_orphans(&partition);
         tree.storage.metrics.takeovers.inc();
         tracing::info!(tree = tree.name, partition = number, log = %tenure.logged.log, "took a partition over");
         let pieces = Pieces::new(partition.clone(), tenure, nudger, bundles);
-        let numbering = Numbering::new(tree.clone(), partition.clone(), partition.known().streams());
+        let numbering =
+            Numbering::new(tree.clone(), partition.clone(), partition.known().streams()).after(rollback);
         Ok(Owner {
             tree,
             partition,
@@ -232,8 +235,15 @@ impl Owner {
         self.slow_changes.run(&self.tree.storage.runtime, change, attempt).await
     }
 
-    /// Passes a command's outcome on. A refusal becomes `unavailable` unless this owner can still commit.
-    pub async fn prove<T>(&self, outcome: Result<T>) -> Result<T> {
+    /// Passes a `command`'s outcome on, once what this owner has inherited is known to hold no orphan. A refusal becomes
+    /// `unavailable` unless this owner can still commit.
+    pub async fn prove<T>(&self, command: impl Future<Output = Result<T>>) -> Result<T> {
+        let number = self.partition.key.number;
+        let (outcome, ()) = try_join(command.map(Ok), self.tree.confirm_inherited(number)).await?;
+        debug_assert!(
+            self.tree.is_rooted((number, 0)) || !self.is_working(),
+            "an answer may rest on an orphan"
+        );
         // guard freshness-of-owners: `!matches!(error.code, Code::Unavailable | Code::Overloaded)`
         //   -> `error.code == Code::UnknownParent`
         // guard proof-of-unknown-parents: `Code::Overloaded` -> `$ | Code::UnknownParent`
@@ -305,10 +315,9 @@ impl Owner {
         ancestries.extend(parents.look_up(&self.tree, committed, number, &[]).await?);
         let (youngest, proofs) =
             (std::mem::take(&mut ancestries.youngest), std::mem::take(&mut ancestries.proofs));
-        let ties = youngest
-            .into_iter()
-            .filter(|tie| self.tree.known_partition_of(tie.parent) != Some(number))
-            .collect();
+        let is_near = |tie: &Tie| self.tree.partition_of_tie(*tie) == Some(number);
+        self.pieces.refuse_later(youngest.iter().copied().filter(is_near))?;
+        let ties = youngest.into_iter().filter(|tie| !is_near(tie)).collect();
 
         let has_parents = Instant::now();
 
@@ -332,8 +341,7 @@ impl Owner {
         }
         if saved.end == batch.end_id() {
             drop(turn);
-            Box::pin(self.compare_with_saved(batch, saved)).await?;
-            return Box::pin(self.confirm_parents_of_saved(batch, parents)).await;
+            return Box::pin(self.compare_with_saved(batch, saved)).await;
         }
         if !saved.is_empty() {
             Box::pin(self.compare_with_saved(batch, saved.clone())).await?;
@@ -410,25 +418,6 @@ impl Owner {
             blocks.extend(stream.pending_blocks().await);
         }
         blocks
-    }
-
-    /// The batch may be saved only because it has landed beside a failed check of its parents, so a resend checks them again.
-    async fn confirm_parents_of_saved(&self, batch: &Batch, parents: &Arc<Parents>) -> Result<()> {
-        let is_foreign = |&id: &NodeId| self.tree.known_partition_of(id) != Some(self.partition.key.number);
-        let ids = batch.parents.iter().flatten().copied().filter(is_foreign).collect_vec();
-        if ids.is_empty() {
-            return Ok(());
-        }
-        let found = parents.look_up(&self.tree, ids.clone(), self.partition.key.number, &[]).await?;
-        // guard parents-of-a-resend: `found.packed(id).is_none()` -> `$ && false`
-        if let Some(lost) = ids.into_iter().find(|&id| found.packed(id).is_none()) {
-            return Err(Code::Corrupt.error(format!(
-                "node {lost} is lost, and its child is saved. Put its objects back, or run `rootline recover`"
-            )));
-        }
-        let Ancestries { youngest, proofs, .. } = found;
-        let ties = youngest.into_iter().collect();
-        self.pieces.push_unmade(0, 0, proofs, || Entry { ties, ..Entry::default() }).wait().await
     }
 
     /// The first id of the opened stream that holds `id`.

@@ -9,6 +9,7 @@
 //! | the epoch | after a long silence or a slow write |
 //! | a parent that came with its owner's mark | that mark, once for all pieces of the slot |
 //! | any other parent from a partition that is not written here | its tie, which that partition's owner confirms |
+//! | every parent in another partition | once more, if the record has taken much longer than that check |
 //!
 //! A check that fails ends the epoch, so each is repeated while the store stalls.
 
@@ -173,6 +174,11 @@ impl Pieces {
         make: impl FnOnce() -> Entry + Send + 'static,
     ) -> Commit {
         let (runtime, tenure, make) = (&self.partition.storage.runtime, &self.epoch.tenure, Box::new(make));
+        // The entry may build on a successor's nodes. A store that has gone back lacks those, and would take it.
+        // guard replaced-owners-write-nothing: if $ && false
+        if self.partition.known().epoch().id != tenure.key.id {
+            tenure.writer.close(tenure.key);
+        }
         let State { last: (number, commit), gathering, .. } = &mut *self.state.lock();
         let Ok(seat) = tenure.writer.join(tenure.key, bytes, &proofs.marks) else { return Commit::new().1 };
         if let Some(seat) = seat {
@@ -190,6 +196,16 @@ impl Pieces {
             piece.begin(runtime);
         }
         commit.clone().expect("a seat was taken")
+    }
+
+    /// For `parents` in this partition. One that the view lacks is a successor's, and has come from another node or the levels.
+    pub fn refuse_later(&self, mut parents: impl Iterator<Item = Tie>) -> Result<()> {
+        let end = self.partition.known().end();
+        if parents.any(|parent| parent.slot >= end) {
+            self.epoch.tenure.writer.close(self.epoch.tenure.key);
+            return Err(has_changed_hands());
+        }
+        Ok(())
     }
 
     /// Waits until all that is queued is durable, and proves that nobody else has taken the partition over.
@@ -245,19 +261,24 @@ impl Pieces {
         let parents = async {
             // guard parents-after-the-write: `written.await?` -> `drop(written)`
             written.await?;
-            try_join(has_parent_logs, has_unmarked).await
+            try_join(has_parent_logs, has_unmarked)
+                .await
+                .map(|(has_parent_logs, _)| (has_parent_logs, Instant::now()))
         };
         let checks = try_join(parents, self.confirm_epoch(number, slot, &cut));
         // The slot waits for every piece, whatever becomes of its checks.
         let (written, checked) = join(write, checks).await;
-        let (((has_parent_logs, _), ()), (Made { file, earliest, held }, (extent, took))) =
+        let (((has_parent_logs, parents_checked), ()), (Made { file, earliest, held }, (extent, took))) =
             (checked?, written?);
+        let SlotHeader { ties, tally, .. } = file.index.slot.as_ref().expect("a piece has a header");
         // guard manifest-after-a-stall: if $ && false
         if took > TIME_FOR_A_TAKEOVER {
-            writer.outlast_stalls(|| self.confirm_home(number)).boxed().await?;
+            // guard parents-after-a-slow-record: `parents_checked.elapsed() > TIME_FOR_A_TAKEOVER` -> `$ && false`
+            let stale =
+                if parents_checked.elapsed() > TIME_FOR_A_TAKEOVER { ties.clone() } else { Ties::default() };
+            let check = || try_join(self.confirm_home(number), tree.find_parents(stale.clone()));
+            writer.outlast_stalls(check).boxed().await?;
         }
-
-        let SlotHeader { ties, tally, .. } = file.index.slot.as_ref().expect("a piece has a header");
         if !has_parent_logs {
             writer.outlast_stalls(|| tree.confirm_parents(ties)).boxed().await?;
         }

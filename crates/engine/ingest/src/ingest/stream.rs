@@ -33,7 +33,7 @@ pub struct Stream {
 pub struct Progress {
     pub next_id: NodeId,
     pub sealed: bool,
-    /// `None` once a restore or a recovery has ended the stream.
+    /// `None` once a failover, a restore or a recovery has ended the stream.
     series: Option<u64>,
     /// What may not be committed yet, and so is in no cache. The log holds the blocks until then.
     pending: Vec<(Commit, Weak<[PackedBlock]>)>,
@@ -75,8 +75,8 @@ impl Progress {
     pub fn refuse_unless_open(&self, id: NodeId) -> Result<()> {
         let why = match self.series {
             None => {
-                "`rootline restore` or `rootline recover` has ended its stream, since the tree may have lost appends. \
-                 Open a new stream, and if this one has a name, use another"
+                "a failover, `rootline restore` or `rootline recover` has ended its stream, since the tree may have lost \
+                 appends. Open a new stream, and if this one has a name, use another"
             }
             Some(_) if self.sealed => "its stream is sealed",
             Some(_) => return Ok(()),

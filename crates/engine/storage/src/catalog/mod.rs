@@ -1,7 +1,7 @@
 //! Trees: the `directory` leads from a name to its `tree`, `lifecycle` creates and drops one, and `dropping`
 //! stops a dropped one's writers. `closing` ends the appends of one that stays. A `snapshot` is a whole tree at one
-//! moment, and `ties` show if that lacks a parent. Such `orphans` are kept out of runs. Ingest nodes ask
-//! a partition's `owners` about it.
+//! moment, and `ties` show if that lacks a parent. Such `orphans` are kept out of runs, and answers rest only on
+//! `rooted` pieces. Ingest nodes ask a partition's `owners` about it.
 
 mod bulk;
 mod closing;
@@ -14,6 +14,7 @@ mod orphans;
 mod outdated_ties;
 mod owners;
 mod pruned;
+mod rooted;
 mod series;
 mod snapshot;
 mod spread;

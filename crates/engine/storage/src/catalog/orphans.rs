@@ -4,31 +4,26 @@
 //! in any partition, whose own ties hold. So while any partition has an unmerged orphan, no piece with ties is merged.
 //! An owner that knows of one also refuses appends, which the recovery might have to give up.
 //!
-//! Nor does an orphan get a child. A piece that was never acknowledged may be one, so its nodes are taken for parents only
-//! once its own ties hold.
-//!
 //! The search asks every partition's owner. Only a rollback makes orphans, so it is repeated only if one cannot be ruled out.
 //! While a partition cannot be read, those merges wait, and appends get a retryable refusal once their log is full.
 
-use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
-use futures::future::try_join_all;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rootline_macros::boxed;
-use rootline_protocol::{Code, Error, Result};
+use rootline_protocol::{Code, Result};
 use tokio::time::Instant;
 
 use super::Tree;
 use super::ties::LOOKUPS_IN_FLIGHT;
-use crate::base::{Flights, Trace, id};
+use crate::base::Trace;
 use crate::cluster::AboutTies;
-use crate::format::ties::{Tie, Ties};
-use crate::partition::{Partition, Slot, View};
+use crate::format::ties::Ties;
+use crate::partition::{Partition, Slot};
 
 #[derive(Default)]
 pub(super) struct Orphans {
@@ -42,9 +37,6 @@ pub(super) struct Orphans {
     suspected: Mutex<Option<Instant>>,
     /// The start of the cluster's uptime when this node last took a partition over.
     up_since_ms: AtomicU64,
-    /// For each partition, the end of the pieces whose ties have been found to hold, and the epoch of the last.
-    rooted: Mutex<BTreeMap<u16, (u64, u64)>>,
-    rootings: Flights<u16, ()>,
 }
 
 impl Orphans {
@@ -99,12 +91,18 @@ impl Tree {
         Ok(())
     }
 
-    /// For a new owner of this `partition`. Appends wait for a search if the tree is older than the cluster's uptime, which may
-    /// have begun with a failover. A node that meets a lost write ends the uptime.
+    /// Whether it is older than the cluster's uptime, which may have begun with a failover. A node that meets a lost write ends
+    /// the uptime.
+    pub fn may_have_gone_back(&self) -> bool {
+        let membership = self.storage.membership.get().and_then(Weak::upgrade);
+        membership.is_none_or(|membership| self.life().created_ms < Some(membership.up_since_ms()))
+    }
+
+    /// For a new owner of this `partition`. Appends wait for a search if the tree may have gone back.
     pub fn seek_inherited_orphans(self: &Arc<Self>, partition: &Partition) {
         let Some(membership) = self.storage.membership.get().and_then(Weak::upgrade) else { return };
         let (view, up_since_ms) = (partition.known(), membership.up_since_ms());
-        let is_older = self.life().created_ms < Some(up_since_ms) && self.partition_count() > 1;
+        let is_older = self.may_have_gone_back() && self.partition_count() > 1;
         let is_first = self.orphans.up_since_ms.swap(up_since_ms, Relaxed) != up_since_ms;
         // guard restarted-owners-wait-for-the-search: if $ && false
         if is_older && is_first {
@@ -119,63 +117,6 @@ impl Tree {
                 }
             });
         }
-    }
-
-    /// Succeeds if these committed `parents`, of partitions that this node answers for, descend from no lost node.
-    pub async fn confirm_rooted(self: &Arc<Self>, parents: &[Tie]) -> Result<()> {
-        loop {
-            let checks =
-                self.doubted_partitions(parents).map(|number| self.confirm_tail(number)).collect_vec();
-            // guard parents-are-no-orphans: if $ || true
-            if checks.is_empty() {
-                return Ok(());
-            }
-            try_join_all(checks).await?;
-        }
-    }
-
-    /// Whether that needs no check.
-    pub fn are_rooted(&self, parents: &[Tie]) -> bool {
-        self.doubted_partitions(parents).next().is_none()
-    }
-
-    fn doubted_partitions(&self, parents: &[Tie]) -> impl Iterator<Item = u16> {
-        let banks = parents.chunk_by(|a, b| id::bank(a.parent) == id::bank(b.parent));
-        let youngest = banks.filter_map(|ties| ties.iter().max_by_key(|tie| tie.slot));
-        youngest.filter_map(|&tie| self.doubted_partition(tie))
-    }
-
-    /// That of a parent which this node has not committed, if the ties of the unmerged pieces up to it are not checked yet.
-    fn doubted_partition(&self, parent: Tie) -> Option<u16> {
-        let number = self.known_partition_of(parent.parent)?;
-        let view = self.partition(number).known();
-        if view.slot(parent.slot).is_some_and(|piece| piece.was_committed_here) {
-            return None;
-        }
-        let unchecked = self.unchecked_pieces(&view);
-        have_ties(&unchecked[..unchecked.partition_point(|piece| piece.header.number <= parent.slot)])
-            .then_some(number)
-    }
-
-    fn unchecked_pieces<'a>(&self, view: &'a View) -> &'a [Arc<Slot>] {
-        let rooted = self.orphans.rooted.lock().get(&view.key.number).copied();
-        // A recovery may have given their numbers to other pieces.
-        let end = rooted.filter(|&(end, epoch)| view.epoch_before(end) == Some(epoch)).map(|(end, _)| end);
-        &view.tail[end.map_or(0, |end| (end - view.manifest.floor) as usize)..]
-    }
-
-    #[boxed]
-    async fn confirm_tail(self: &Arc<Self>, number: u16) -> Result<()> {
-        let tree = self.clone();
-        let check = move |_| async move {
-            let view = tree.partition(number).known();
-            let ties =
-                tree.unchecked_pieces(&view).iter().flat_map(|piece| piece.header.ties.iter()).collect();
-            tree.find_parents(ties).await?;
-            tree.orphans.rooted.lock().insert(number, (view.end(), view.epoch().id));
-            Ok(())
-        };
-        Ok(self.orphans.rootings.run(&self.storage.runtime, number, &Trace::default(), check).await?)
     }
 
     pub async fn refuse_if_orphaned(&self) -> Result<()> {
@@ -235,42 +176,5 @@ impl Tree {
         let read = |number| self.read_as_owner(Some(number), of_partition(number));
         let all = stream::iter(numbers).map(read).buffered(LOOKUPS_IN_FLIGHT);
         Ok(Ties::from_iter(all.try_concat().await?))
-    }
-
-    /// Succeeds if the store has had the parents of all these `ties` at some moment since the call.
-    #[boxed]
-    pub async fn find_parents(&self, ties: Ties) -> Result<()> {
-        let confirm = |ties| AboutTies::Confirm(Ties::from_iter(ties));
-        let found =
-            self.ask_about_ties(ties.iter().collect(), |tie| self.partition_of_tie(tie), confirm).await;
-        if found.as_ref().is_err_and(|error| error.code == Code::Corrupt) {
-            self.orphans.suspect();
-        }
-        found.map(drop)
-    }
-
-    pub(super) async fn find_parents_here(&self, ties: &Ties) -> Result<()> {
-        let trace = &Trace::default();
-        let find = async |tie: Tie| match self.has_parent(tie, trace).await {
-            // This node or the owner may remember what the store has lost.
-            Ok(true) => self.partition_of(tie.parent, trace).await?.confirm_up_to(tie, trace).await,
-            Ok(false) => Err(self.broken(tie)),
-            // A damaged file is no absence, but a gap in the parent's log may be.
-            Err(error) if error.code == Code::Corrupt => {
-                let partition = self.partition_of(tie.parent, trace).await?;
-                partition
-                    .reload_manifest(trace)
-                    .await
-                    .map_err(|damage| Error::unavailable(damage.message))?;
-                partition.prove(trace).await.map(drop)
-            }
-            Err(error) => Err(error),
-        };
-        stream::iter(
-            ties.iter().map(|tie| self.read_as_owner(self.partition_of_tie(tie), find(tie))).collect_vec(),
-        )
-        .buffer_unordered(LOOKUPS_IN_FLIGHT)
-        .try_collect()
-        .await
     }
 }

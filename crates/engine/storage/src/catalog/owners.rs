@@ -158,7 +158,7 @@ impl Tree {
 
     async fn answer_here(&self, question: AboutTies) -> Result<Ties> {
         match question {
-            AboutTies::Confirm(ties) => self.find_parents_here(&ties).await.map(|()| Ties::default()),
+            AboutTies::Confirm(ties) => self.find_parents_here(&ties).await,
             AboutTies::Shorten(ties) => Ok(self.fewer_ties_here(&ties).await),
             AboutTies::Unmerged(numbers) => self.unmerged_ties_here(numbers).await,
         }

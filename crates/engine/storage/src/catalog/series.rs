@@ -5,12 +5,36 @@
 //!
 //! So the descriptor names a **series**, and each stream belongs to the series in which it was opened. A restore or a
 //! recovery draws a new series. An owner treats the streams of any other as sealed.
+//!
+//! Nodes may start after a failover before anyone has run a recovery. If the store has a note of that rollback, owners treat
+//! the streams that were named before it in the same way. Any other stream has one writer, which knows what it has sent.
 
-use rootline_protocol::{Result, copies_target};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use futures::future::try_join;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::ObjectMeta;
+use rootline_macros::boxed;
+use rootline_protocol::{Code, NodeId, Result, copies_target};
 
 use super::Tree;
+use super::ties::LOOKUPS_IN_FLIGHT;
+use crate::base::{Flights, Trace, id};
 use crate::format::descriptor::{Banks, Descriptor};
 use crate::format::life::Appends;
+use crate::format::names;
+use crate::format::stream_name::StreamName;
+
+/// The streams that had a name at the time of a rollback's note, by [`id::stream_start`].
+type Named = Arc<BTreeSet<NodeId>>;
+
+#[derive(Default)]
+pub(super) struct EarlierNames {
+    known: parking_lot::Mutex<Option<(SystemTime, Named)>>,
+    reads: Flights<SystemTime, Named>,
+}
 
 /// A tree's records of copies keep theirs. Their ids only count the turns of imports, which must go on, and nobody holds one.
 pub fn has_streams_to_end(name: &str, descriptor: &Descriptor) -> bool {
@@ -29,5 +53,50 @@ impl Tree {
             Ok(())
         };
         self.change_despite_races(&end).await
+    }
+
+    /// When a rollback was last noted that may concern its streams.
+    pub async fn last_rollback(&self) -> Result<Option<SystemTime>> {
+        let is_concerned = self.may_have_gone_back() && has_streams_to_end(&self.name, &self.descriptor());
+        if is_concerned { self.storage.last_rollback().await } else { Ok(None) }
+    }
+
+    /// Whether the stream with this `id` has ended, because it had a name when a `rollback` was noted.
+    #[boxed]
+    pub async fn has_ended_by_name(self: &Arc<Self>, id: NodeId, rollback: SystemTime) -> Result<bool> {
+        let (known, tree) = (self.earlier_names.known.lock().clone(), self.clone());
+        let read = move |_| async move {
+            let named = Arc::new(tree.streams_named_by(rollback).await?);
+            *tree.earlier_names.known.lock() = Some((rollback, named.clone()));
+            Ok(named)
+        };
+        let named = match known {
+            Some((time, named)) if time == rollback => named,
+            _ => {
+                self.earlier_names.reads.run(&self.storage.runtime, rollback, &Trace::default(), read).await?
+            }
+        };
+        Ok(named.contains(&id::stream_start(id)))
+    }
+
+    async fn streams_named_by(&self, time: SystemTime) -> Result<BTreeSet<NodeId>> {
+        let store = &self.storage.store;
+        let (names, copies) = try_join(
+            store.list(&names::stream_names(self.id)),
+            store.list(&names::stream_name_copies(self.id)),
+        )
+        .await?;
+        let earlier =
+            names.into_iter().chain(copies).filter(|name| SystemTime::from(name.last_modified) <= time);
+        let read = async |name: ObjectMeta| match store
+            .load::<StreamName>(&name.location, &Trace::default())
+            .await
+        {
+            // Each name is stored twice.
+            Err(damage) if damage.code == Code::Corrupt => Ok(None),
+            named => named.map(|named| named.first_id.map(id::stream_start)),
+        };
+        let named: Vec<_> = stream::iter(earlier).map(read).buffered(LOOKUPS_IN_FLIGHT).try_collect().await?;
+        Ok(named.into_iter().flatten().collect())
     }
 }

@@ -17,6 +17,8 @@ use tokio::time::Instant;
 
 use super::latest::Latest;
 use super::orphans::Orphans;
+use super::rooted::Rooted;
+use super::series::EarlierNames;
 use super::spread::Spread;
 use super::unknown_tree;
 use super::used_names::load_descriptor;
@@ -57,6 +59,7 @@ pub struct Tree {
     life: RwLock<(u64, Arc<Life>)>,
     /// From the same descriptor.
     series: AtomicU64,
+    pub(super) earlier_names: EarlierNames,
     staged: Mutex<Option<Arc<Tree>>>,
     pub(super) closing: tokio::sync::Mutex<()>,
     /// From the findings of a pruned tree.
@@ -69,6 +72,7 @@ pub struct Tree {
     /// Those that the last check of the ties had to look up.
     pub(super) found_parents: Mutex<FxHashSet<NodeId>>,
     pub(super) orphans: Orphans,
+    pub(super) rooted: Rooted,
     /// For the partitions that this node has failed to read as their owner.
     pub(super) unread_since: Mutex<BTreeMap<u16, Instant>>,
     pub(super) written: Written,
@@ -117,6 +121,7 @@ impl Tree {
             size: Size::of(descriptor).into(),
             life: RwLock::new((descriptor.version, descriptor.life.clone().into())),
             series: descriptor.series.into(),
+            earlier_names: EarlierNames::default(),
             staged: Mutex::default(),
             closing: Default::default(),
             earlier_kinds: Default::default(),
@@ -124,6 +129,7 @@ impl Tree {
             doubt: Mutex::default(),
             partitions: RwLock::default(),
             orphans: Orphans::default(),
+            rooted: Rooted::default(),
             unread_since: Mutex::default(),
             written: Written::default(),
             found_parents: Mutex::default(),

@@ -13,6 +13,7 @@ mod passes;
 #[cfg(test)]
 mod races;
 mod receipts;
+mod rollbacks;
 mod steady;
 mod storage;
 mod tail;

@@ -4,6 +4,7 @@
 //! It has the blocks' events too, for as long as it holds whole pieces for their merge.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
@@ -286,7 +287,13 @@ impl Partition {
 
     /// Whether this node has an epoch of the partition open, as far as it knows.
     pub fn is_held_here(&self) -> bool {
-        self.follower.own.lock().upgrade().is_some_and(|own| own.tenure.is_held())
+        self.own_pieces().is_some()
+    }
+
+    /// That epoch's opening, and the pieces that this node has committed in it.
+    pub fn own_pieces(&self) -> Option<Range<u64>> {
+        let own = self.follower.own.lock().upgrade().filter(|own| own.tenure.is_held())?;
+        Some(own.tenure.logged.epoch.start..own.state.lock().end)
     }
 
     /// Succeeds if the store has kept the view as far as a `tie` that it has. One look at this node's log serves all the

@@ -383,6 +383,28 @@ fn a_repair_makes_a_lost_run_again_only_from_all_its_slots() {
     }
 }
 
+#[test]
+fn a_repair_makes_a_restored_trees_first_run_again() {
+    story(|world| async move {
+        let replica_lag = std::time::Duration::from_secs(60);
+        let (cluster, tree) =
+            scene_with(&world, [1, 1, 0], Settings { replica_lag, ..Settings::for_memory(256 << 20) }).await;
+        let mut pen = Pen::start(&tree, 50).await;
+        back_up(&tree).await.unwrap();
+        drop_tree(&tree).await;
+        cluster.restore("main").await.unwrap();
+        pen.reopen().await;
+        pen.write(50).await;
+        cluster.add(rootline_protocol::Role::Compact).await;
+        wait(40.0).await;
+        cluster.kill_all();
+        world.lose(&world.stored(Object::Data)[0]);
+        assert_eq!(cluster.repair("main").await.unwrap().problems, [""; 0]);
+        cluster.restart_all().await;
+        read_back(&tree).await;
+    });
+}
+
 /// A known issue: the runs that it was merged from are still stored, but nothing records their slots.
 #[test]
 #[should_panic(expected = "a merge of runs is not made again")]

@@ -132,6 +132,40 @@ fn a_late_first_write_in_a_lost_manifests_place_stops_nobody() {
     });
 }
 
+/// A known issue: the manifest was made when the logs still had every piece, and its version is higher than any watermark.
+#[test]
+#[should_panic(expected = "a stale manifest has taken the place")]
+fn a_late_rebuild_in_a_manifest_that_is_lost_again_is_not_taken_for_the_newest() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 0]).await;
+        let mut pen = Pen::start(&tree, 5).await;
+        cluster.kill("ingest-0");
+        let late = hold(&world, "query-0", |request| request.writes(Object::Manifest));
+        let (copy, key) = (copy_of(&world), lose_the_manifest(&world));
+        let asker = tree.clone();
+        world.spawn(async move { asker.describe("query-0").await });
+        late.sprung().await;
+        cluster.kill("query-0");
+        let put = |bytes| {
+            world.store.bucket.lock().put(&key.as_str().into(), bytes, &PutMode::Overwrite, world.unix_ms())
+        };
+        put(copy.get(&key).unwrap().1).unwrap();
+        cluster.add(Role::Compact).await;
+        cluster.restart("ingest-0").await;
+        pen.via = "ingest-0".into();
+        pen.write(5).await;
+        wait_until_slots_are_collected(&cluster).await;
+        cluster.kill_all();
+
+        lose_the_manifest(&world);
+        late.release();
+        world.store.all_writes_landed().await;
+        let problems = cluster.verify("main").await.unwrap().problems;
+        let is_named = problems.iter().any(|problem| problem.contains(&key));
+        assert!(is_named, "a stale manifest has taken the place of the lost one: {problems:?}");
+    });
+}
+
 #[test]
 fn no_child_is_missed_while_a_lost_manifest_is_written_again() {
     story(|world| async move {
@@ -350,6 +384,62 @@ fn a_receipt_that_lands_after_its_manifest_was_written_again_loses_no_append_and
         });
         cluster.add(Role::Compact).await;
         assert_intact(&tree).await;
+    });
+}
+
+/// Its owner dies before any write but the opening has landed. With `has_a_piece`, only the receipts are missing.
+async fn add_an_epoch_with_no_receipt(tree: &Arc<Tree>, has_a_piece: bool) {
+    let (world, cluster, opener) = (tree.world(), &tree.cluster, tree.clone());
+    cluster.restart("ingest-0").await;
+    let old_slots = world.slots();
+    let receipts = world.store.trap_all(Mishap::Error, |request| request.writes(Object::FolderSlot));
+    let piece = world.store.trap_all(Mishap::Error, move |request| {
+        let is_of_a_new_log = old_slots.iter().all(|slot| !request.concerns_log_of(slot));
+        let follows_the_opening = SlotKey::parse(request.key.as_ref()).is_some_and(|slot| slot.number > 0);
+        !has_a_piece && request.is_write() && is_of_a_new_log && follows_the_opening
+    });
+    world.spawn(async move { opener.open_stream("ingest-0").await });
+    receipts.sprung().await;
+    wait(0.2).await;
+    cluster.kill("ingest-0");
+    [receipts, piece].iter().for_each(|trap| trap.release());
+}
+
+#[test]
+fn a_lost_manifest_is_written_again_past_any_epochs_that_have_only_their_openings() {
+    for have_pieces in [&[false, true][..], &[false, false, true], &[true, false, true, false]] {
+        story(|world| async move {
+            let (cluster, tree) = scene(&world, [1, 1, 0]).await;
+            let mut pen = Pen::start(&tree, 5).await;
+            for &has_a_piece in have_pieces {
+                add_an_epoch_with_no_receipt(&tree, has_a_piece).await;
+            }
+            assert_eq!(receipts(&world), 1);
+            lose_the_manifest(&world);
+            cluster.restart_all().await;
+            pen.write(5).await;
+            cluster.add(Role::Compact).await;
+            assert_intact(&tree).await;
+        });
+    }
+}
+
+/// The first owner may only be paused, and the repair ends its epoch in the manifest.
+#[test]
+fn a_repair_that_adds_lost_epochs_to_a_manifest_fences_the_owner_before_them() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 0]).await;
+        let mut pen = Pen::start(&tree, 5).await;
+        let (key, copy) = (world.stored(Object::Manifest).remove(0), copy_of(&world));
+        add_an_epoch(&mut pen).await;
+        cluster.kill_all();
+        let fences =
+            || Vec::from_iter(world.stored(Object::Slot).into_iter().filter(|key| world.is_fence(key)));
+        fences().iter().for_each(|fence| world.lose(fence));
+        let older = copy.get(&key).unwrap().1;
+        world.store.bucket.lock().put(&key.into(), older, &PutMode::Overwrite, world.unix_ms()).unwrap();
+        assert_eq!(cluster.repair("main").await.unwrap().problems, [""; 0]);
+        assert!(!fences().is_empty(), "the first owner's log is open");
     });
 }
 

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use rootline_engine::{Node, Settings, are_nodes_running, end_streams};
+use rootline_engine::{Environment, Node, Settings, are_nodes_running, end_streams, forget_rollbacks};
 use rootline_protocol::{Batch, Code, Error, NodeId, Result, copies_tree};
 use rootline_sim::layout::{Object, partition_at};
 use rootline_sim::workload::{assert_verified, fall_silent, read_back};
@@ -311,5 +311,70 @@ fn an_owner_that_is_not_replaced_ends_the_streams_that_it_knows() {
         wait(7.0).await;
         assert_ended(&tree, &[&pen]).await;
         assert_eq!(receipts(&world), 1);
+    });
+}
+
+async fn open_stream_named(cluster: &Cluster, name: &'static str) -> NodeId {
+    let open = move |node: Node| async move { Ok(node.open_named_stream("main", name).await?.value) };
+    persist(|| cluster.call("query-0", open)).await.unwrap()
+}
+
+/// The nodes exit by themselves, and are started again before any recovery. The copy is seconds old, or only a moment.
+#[test]
+fn nodes_that_start_after_a_noticed_rollback_give_no_id_of_a_named_stream_again() {
+    for is_witnessed in [true, false] {
+        story(|world| async move {
+            let (cluster, tree) = scene_with(&world, [1, 1, 1], Settings::for_memory(256 << 20)).await;
+            let (mut unnamed, named) = (Pen::start(&tree, 1).await, open_named(&cluster, "main").await);
+            append(&cluster, "main", named).await.unwrap();
+            let copy = Backup::of(&tree);
+            append(&cluster, "main", named + 1).await.unwrap();
+            if is_witnessed {
+                wait(10.0).await;
+                copy.restore(&tree);
+            } else {
+                copy.restore_unwitnessed(&tree);
+            }
+            wait(15.0).await;
+            assert!(cluster.has_stopped("ingest-0"));
+            cluster.restart_all().await;
+
+            let later = open_stream_named(&cluster, "later").await;
+            for id in later..later + 2 {
+                assert_eq!(open_named(&cluster, "main").await, named);
+                append(&cluster, "main", named).await.expect("it is saved");
+                let error = append(&cluster, "main", named + 1).await.expect_err("that id is lost");
+                assert!(error.message.contains("has ended its stream"), "{error}");
+                append(&cluster, "main", id).await.expect("its name is newer than the rollback");
+                unnamed.write(1).await;
+                cluster.restart_all().await;
+            }
+
+            let recover = |environment: Environment| async move {
+                end_streams(environment.clone(), &["main".into()], false).await?;
+                forget_rollbacks(environment).await
+            };
+            cluster.command("recover", recover).await.unwrap();
+            assert_eq!(world.stored(Object::Rollback), [""; 0]);
+            assert_eq!(append(&cluster, "main", named + 1).await.unwrap_err().code, Code::Conflict);
+        });
+    }
+}
+
+/// The loss shows in the store, so it needs no note, which would end the named streams of all trees.
+#[test]
+fn nodes_that_stop_for_a_lost_slot_or_a_recovery_note_no_rollback() {
+    story(|world| async move {
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], Settings::for_memory(256 << 20)).await;
+        let leaf = Pen::start(&tree, 1).await.write(1).await;
+        tree.path("query-0", leaf).await.unwrap();
+        cluster.excuses_stops.store(true, Relaxed);
+        *cluster.excuses_corrupt.lock() = true;
+        world.lose(&slot_of(&world, 0));
+        wait(15.0).await;
+        assert!(cluster.has_stopped("ingest-0"));
+        assert!(!cluster.recover("main").await.unwrap().given_up.is_empty());
+        wait(15.0).await;
+        assert_eq!(world.stored(Object::Rollback), [""; 0]);
     });
 }

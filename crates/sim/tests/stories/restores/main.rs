@@ -9,6 +9,7 @@ mod backups;
 mod ended_streams;
 mod histories;
 mod older_descriptors;
+mod orphans;
 mod overtaken;
 mod publishing;
 mod replica_lag;

@@ -214,16 +214,19 @@ fn takeovers_add_no_ties_for_good_and_a_warm_question_reads_nothing_for_them() {
 #[test]
 fn a_merge_waits_for_parents_that_cannot_be_read_even_when_appends_must_be_refused() {
     story(|world| async move {
-        let settings = Settings { backlog_slots: 200, ..Settings::tiny() };
+        let settings =
+            Settings { backlog_slots: 200, idle_after: Duration::from_secs(60), ..Settings::tiny() };
         let (tree, mut parents, mut children) = two_logs(&world, [1, 1, 0], settings).await;
         for _ in 0..2 {
             fork(&mut children, parents.write(1).await).await;
             tree.cluster.restart("ingest-0").await;
         }
+        // The new owner answers nothing before it has found the parents of what it has inherited.
+        children.tip = None;
+        children.write(1).await;
         let outage =
             world.store.trap_all(Mishap::SlowRequest, |request| is_of_the_parents(request.key.as_ref()));
         tree.cluster.add(Role::Compact).await;
-        children.tip = None;
         children.write_slowly(2).await;
         wait(20.0).await;
         assert_eq!(ties_of_the_children(&world), 0);
@@ -231,7 +234,7 @@ fn a_merge_waits_for_parents_that_cannot_be_read_even_when_appends_must_be_refus
         for _ in 0..250 {
             let ids = children.number(1);
             if let Err(error) = tree.append("ingest-0", ids.clone()).await {
-                refused = error.is_retryable().then_some(ids);
+                refused = (error.code == Code::Overloaded).then_some(ids);
                 break;
             }
             wait(0.2).await;

@@ -16,7 +16,7 @@ use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::catalog::Tree;
 use crate::compact::write_run;
-use crate::format::file::Extent;
+use crate::format::file::{Extent, SlotKind};
 use crate::format::manifest::{Run, RunFile};
 use crate::format::names::job_of;
 use crate::lsm::{Partition, Slot, View};
@@ -67,6 +67,15 @@ async fn pieces_of(partition: &Partition, runs: &[Run]) -> Result<BTreeMap<u64, 
     for number in Vec::from_iter(epochs.keys().copied()) {
         if partition.has_void(number).await? {
             epochs.remove(&number);
+        }
+    }
+    // A restore puts its unmerged pieces into the partition's folder.
+    for number in partition.list_slots_from(0, usize::MAX, &Trace::default()).await? {
+        if runs.iter().any(|run| run.slots.contains(&number))
+            && let Some(stored) = partition.read_slot(number, &Trace::default()).await?
+            && stored.slot.header.kind == SlotKind::Commit
+        {
+            pieces.insert(number, stored.slot);
         }
     }
     for log in logs.keys.logs_with_slots(None).await? {

@@ -9,7 +9,7 @@ use futures::TryStreamExt;
 use rootline_macros::boxed;
 use rootline_protocol::{Error, Result};
 
-use super::lost_receipts::{epochs_by_logs, epochs_in_logs_from, with_later_epochs};
+use super::lost_receipts::{epochs_by_logs, has_no_epoch_from, with_later_epochs};
 use super::merged_files::{list_data_files, rule_out_merges_from};
 use crate::base::Trace;
 use crate::base::fault::Fault;
@@ -21,6 +21,7 @@ use crate::format::names::{FileName, LogId, is_numbered_by_clock};
 use crate::format::record::Record;
 use crate::partition::{Partition, View};
 use crate::repair::cuts::{cut, has_log_of, recovery_from};
+use crate::repair::fencing::fence_open_log;
 
 /// For a partition of the live tree with this `name`. Says whether it has a manifest again.
 #[boxed]
@@ -112,8 +113,7 @@ async fn manifest_by_receipts(partition: &Partition, name: &str) -> Result<Optio
 async fn is_as_restored(partition: &Partition, numbers: &[u64]) -> Result<bool> {
     let Some(&end) = partition.restored_end.get().filter(|&&end| end > 0) else { return Ok(false) };
     // guard restored-manifests-are-rebuilt: `numbers.iter()` -> `false && $`
-    Ok(numbers.iter().copied().eq(0..end)
-        && epochs_in_logs_from(partition, end, &[]).await?.is_some_and(|later| later.is_empty()))
+    Ok(numbers.iter().copied().eq(0..end) && has_no_epoch_from(partition, end).await?)
 }
 
 /// The watermark may be lost too. Fails if a file has pieces past those of the `epochs`.
@@ -203,7 +203,9 @@ async fn add_epochs(
         let mut manifest = Manifest { version: view.manifest.version + 1, ..Manifest::clone(&view.manifest) };
         return add(&mut manifest).and_then(|()| partition.assume(manifest)).map(|()| true);
     }
-    // The store may also have lost what stopped the epoch's fence_open_log(&writer.partition).await?;
+    // The store may also have lost what stopped the epoch's writer.
+    // guard fences-before-lost-epochs: drop
+    fence_open_log(partition).await?;
     if partition.prove_up_to_a_hole(trace).await?.end() == end
         && partition
             .storage

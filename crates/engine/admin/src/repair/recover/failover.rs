@@ -17,6 +17,7 @@ use crate::base::limits::PROMPT;
 use crate::base::{Environment, Settings, Trace};
 use crate::catalog::{Catalog, has_streams_to_end};
 use crate::cluster::ABANDONED_AFTER;
+use crate::format::names::ROLLBACK;
 use crate::lsm::Storage;
 use crate::repair::fencing::fence_log;
 
@@ -33,6 +34,13 @@ pub async fn are_nodes_running(environment: Environment) -> Result<bool> {
         }
     }
     Ok(false)
+}
+
+/// Deletes the nodes' note of a rollback, once the streams of all trees have been ended.
+#[boxed]
+pub async fn forget_rollbacks(environment: Environment) -> Result<()> {
+    let storage = Storage::new(&environment, Settings::for_memory(MEMORY_BYTES), Role::Ingest);
+    storage.store.delete(&[ROLLBACK.into()]).await
 }
 
 /// Returns the names of the trees whose streams it has ended. It passes over those that are closed or gone.

@@ -35,7 +35,7 @@ use rootline_protocol::{Code, Error, Result, Role};
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-pub use self::failover::{are_nodes_running, end_streams};
+pub use self::failover::{are_nodes_running, end_streams, forget_rollbacks};
 pub(super) use self::freeze::thaw_abandoned;
 use self::freeze::{Pulse, freeze, thaw};
 use self::give_up::{
