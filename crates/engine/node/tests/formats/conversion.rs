@@ -6,6 +6,12 @@ use std::time::Duration;
 use object_store::ObjectStoreExt;
 use rootline_engine::{Node, RunSettings, Settings, VerifyOptions, inspect};
 use rootline_engine::{RestoreOptions, back_up, recover, restore_with_records, verify};
+use rootline_engine_base::base::wire::frame;
+use rootline_engine_base::format::contents::decode_body;
+use rootline_engine_base::format::levels::LevelsManifest;
+use rootline_engine_base::format::record::Record;
+use rootline_engine_base::format::span_row::SpanRow;
+use rootline_engine_base::format::table::{Body, decode_file, decode_list};
 use rootline_protocol::{Format, Keep, NodeId, PathQuery, PruneRequest, Role};
 use tokio::time::sleep;
 
@@ -246,6 +252,51 @@ async fn verify_names_a_lost_file_of_the_spans_and_its_repair_has_them_replaced(
         assert_sound(&cluster, TREE, keeping_spans()).await;
         assert!(reads_for(&cluster, &model(), model().leaves()[0]).await[1] > 0);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn verify_finds_a_span_that_has_other_events_and_a_fitting_checksum() {
+    let cluster = Cluster::from_files("v8").await;
+    let (objects, manifest) =
+        (cluster.objects().await, keys_with(&cluster, "/levels/manifest").await.remove(0));
+    let ending_in = |end: &str| {
+        objects.iter().find(|(key, _)| key.contains("/levels/") && key.ends_with(end)).unwrap().clone()
+    };
+    let file = |number: u64| ending_in(&format!("{number:016x}"));
+    let manifest = LevelsManifest::decode(&ending_in(&manifest).1).unwrap();
+    let mut segments = Vec::from_iter(manifest.levels[0].table.segments().cloned());
+    let rows = std::iter::from_fn(|| {
+        let segment = segments.pop()?;
+        let Body::Rows { index_end } = segment.body else {
+            segments.extend(decode_list(&file(segment.name).1).unwrap());
+            return Some(Vec::new());
+        };
+        decode_file::<SpanRow>(&file(segment.name).1, index_end)
+    });
+    let mut copies = rows.flatten().flat_map(|row| row.copies).filter(|copy| copy.used == copy.held);
+    let (key, forged) = copies
+        .find_map(|copy| {
+            let ((key, bytes), extent) = (file(copy.body.file), copy.body.extent);
+            let body = extent.within(&bytes, 0)?;
+            let right = decode_body(&body)?;
+            let flip = |at: usize| {
+                let mut contents = body[..body.len() - 4].to_vec();
+                contents[at] ^= 1;
+                frame(contents)
+            };
+            let is_other = |body: &Vec<u8>| decode_body(body).is_some_and(|other| other != right);
+            let other = (0..body.len() - 4).map(flip).find(is_other)?;
+            Some((key, [&bytes[..extent.start as usize], &other, &bytes[extent.end() as usize..]].concat()))
+        })
+        .unwrap();
+    cluster.environment().store.put(&key.as_str().into(), forged.into()).await.unwrap();
+
+    let options = |repair| VerifyOptions { repair, settings: keeping_spans(), ..VerifyOptions::default() };
+    let found = verify(cluster.environment(), TREE, options(false)).await.unwrap();
+    assert!(found.level_problems.iter().any(|problem| problem.contains(&key)), "{key}: {found:?}");
+    assert_eq!(verify(cluster.environment(), TREE, options(true)).await.unwrap().repairs.len(), 1);
+    convert(&cluster, keeping_spans()).await;
+    check_answers(&cluster.start_with(Role::Query, settings()).await, &model()).await;
 }
 
 #[tokio::test(start_paused = true)]

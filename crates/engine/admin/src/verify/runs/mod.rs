@@ -5,7 +5,7 @@
 
 mod pages;
 mod rows;
-mod sums;
+pub(super) mod sums;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
