@@ -14,6 +14,7 @@ use rootline_protocol::{BugsQuery, Code, Result, Role, limits};
 use tokio::sync::Semaphore;
 
 use super::{Grouping, Triage, scan};
+use crate::admission::in_time;
 use crate::base::{Flights, Stage, Trace};
 use crate::catalog::{Cut, History, Snapshot, Tree, unknown_tree};
 use crate::cluster::Membership;
@@ -124,7 +125,13 @@ impl Triage {
     }
 
     /// Gives the stored table, after adding what has been merged since if that is due.
+    ///
+    /// It is a query of its own, so it starts again with memory set aside if it finds no room for its summary.
     async fn update(&self, tree: &Arc<Tree>, grouping: &Grouping, turn: Turn) -> Result<Arc<BugTable>> {
+        in_time(|| self.try_update(tree, grouping, turn)).await
+    }
+
+    async fn try_update(&self, tree: &Arc<Tree>, grouping: &Grouping, turn: Turn) -> Result<Arc<BugTable>> {
         // In this order, so that the manifests hold all that a sound table does.
         let mut found = read(tree, grouping).await?;
         if !tree.is_still_live().await? {

@@ -321,9 +321,7 @@ fn marks_survive_the_loss_of_either_copy_of_their_project() {
     });
 }
 
-/// A known issue: the table is made by a shared task, which cannot start again with memory set aside as a question does.
 #[test]
-#[should_panic(expected = "no room for more large answers")]
 fn a_node_with_very_little_memory_makes_a_large_table() {
     stories(0..1, |world| async move {
         let settings = Settings { bug_table_nodes: 1, memory_bytes: 1 << 20, ..Settings::tiny() };
