@@ -37,6 +37,8 @@ pub struct Stream {
     pub batch_ends: BTreeSet<NodeId>,
     pub seal_requested: bool,
     pub sealed_at: Option<NodeId>,
+    /// A bare root is on its way to the id at which it is sealed, and is right to be saved if the store loses that seal.
+    pub tests_its_seal: bool,
     /// The last node of each batch that a closed tree has refused.
     pub refused: BTreeSet<NodeId>,
 }
@@ -169,6 +171,15 @@ impl Model {
                 .nodes
                 .iter_mut()
                 .for_each(|node| _ = node.saved_as.take_if(|place| *place >= earlier.saved.len()));
+        }
+        let unsealed =
+            self.streams.iter().filter(|(_, stream)| stream.tests_its_seal && stream.sealed_at.is_none());
+        for first in Vec::from_iter(unsealed.map(|(&first, _)| first)) {
+            let mut bare = Payloads::default();
+            bare.push(None, []);
+            let id = self.add(first, None, bare);
+            self.stream_of(first).batch_ends.insert(id + 1);
+            self.stream_of(first).tests_its_seal = false;
         }
         (self.saved, self.deepest) = (earlier.saved.clone(), earlier.deepest);
     }

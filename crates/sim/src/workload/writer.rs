@@ -137,7 +137,10 @@ impl Writer<'_> {
         let (_, sealed) = tokio::join!(biased; join_all(batches.clone().map(|ids| self.send(ids))), seal);
         sealed?;
         try_join_all(batches.map(|ids| self.send(ids))).await?;
-        self.send_wrongly(bare_batch(self.next_id(), vec![None]), Code::Conflict).await
+        self.tree.model.lock().stream_of(self.first_id).tests_its_seal = true;
+        self.send_wrongly(bare_batch(self.next_id(), vec![None]), Code::Conflict).await?;
+        self.tree.model.lock().stream_of(self.first_id).tests_its_seal = false;
+        Ok(())
     }
 
     async fn hang_up_while_sending(&self) -> Result<()> {
