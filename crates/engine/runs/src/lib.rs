@@ -9,11 +9,13 @@
 //! | `place` | the cell and the time of a node, by its block |
 //! | `span` | a copy as a query holds it, which is the same for the spans of earlier formats |
 //! | `read` | reads and caches indexes, routes and pages |
+//! | `held` | counts the parts that queries hold |
 //! | `climber` | finds one path's nodes in the runs |
 //! | `spine` | builds and finds the rows that list a path's cells |
 //! | `write` | the jobs that make runs, and who does which |
 
 pub mod climber;
+pub mod held;
 pub mod labels;
 pub mod place;
 pub mod read;
@@ -21,7 +23,7 @@ pub mod span;
 pub mod spine;
 pub mod write;
 
-use rootline_engine_base::{base, format, skiptree};
+use rootline_engine_base::{admission, base, format, skiptree};
 pub use rootline_engine_cells as cells;
 use rootline_engine_cluster::{cluster, store};
 use rootline_engine_storage::{catalog, jobs, lsm};

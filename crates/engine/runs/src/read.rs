@@ -1,18 +1,20 @@
 //! Reads the parts of sorted files for queries. Each is cached under its address, and read and decoded once for all who
-//! want it at that time.
+//! want it at that time. A request waits until there is room for its bytes.
 
 use std::hash::Hash;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::try_join_all;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::{Keys, Payloads, Result};
 
-use crate::base::Trace;
+use crate::admission::Queue;
 use crate::base::fault::{Fault, Outcome};
+use crate::base::wire::detached;
+use crate::base::{Caller, Trace};
 use crate::catalog::Tree;
 use crate::cells::format::{Address, CopyFrames, Index, Page, Routes};
 use crate::format::cell_runs::RunsManifest;
@@ -20,6 +22,7 @@ use crate::format::file::Extent;
 use crate::format::names::Folder;
 use crate::format::span::KeyFrames;
 use crate::format::span_row::{Place, SpanCopy};
+use crate::held::{HeldParts, Hold};
 use crate::span::{Frame, FrameName, Span, usable};
 use crate::store::{self, Cache, Cached, Fetched, JOB_GAP_BYTES};
 
@@ -32,6 +35,8 @@ pub enum Wanted {
     Index(Address),
     Page(Address, Option<CopyFrames>),
     Routes(Address),
+    /// Several pages of routes, of which few will be needed.
+    PackedRoutes(Address),
 }
 
 #[derive(Clone)]
@@ -39,6 +44,8 @@ pub enum Opened {
     Index(Arc<Index>),
     Page(Arc<StoredPage>),
     Routes(Arc<Routes>),
+    /// As they are stored, since they decode to dozens of times as much. A page is verified when it is opened.
+    PackedRoutes(Bytes),
 }
 
 /// A page without its keys and events, which are cached apart.
@@ -75,16 +82,22 @@ pub struct Reader<K> {
     cache: Arc<Cache<K>>,
     /// They are several times larger than their frames, and needed only until their nodes are encoded.
     decoded: Cache<RunPart>,
+    /// For the requests in flight. Its holders wait for nothing but the store, so anyone may wait for it.
+    reading: Queue,
+    held: Arc<HeldParts>,
 }
 
 impl Wanted {
     pub fn address(self) -> Address {
-        let (Wanted::Index(address) | Wanted::Page(address, _) | Wanted::Routes(address)) = self;
+        let (Wanted::Index(address)
+        | Wanted::Page(address, _)
+        | Wanted::Routes(address)
+        | Wanted::PackedRoutes(address)) = self;
         address
     }
 
     /// With a copy's head, and these keys of it.
-    fn extent(self, keys: Keys) -> Extent {
+    pub(crate) fn extent(self, keys: Keys) -> Extent {
         let Wanted::Page(address, Some(copy)) = self else { return self.address().extent };
         address.extent.through(key_frames(copy).holding(keys).unwrap_or(copy.head))
     }
@@ -102,6 +115,7 @@ impl Wanted {
         let copy = match self {
             Wanted::Index(_) => return Some((Opened::Index(Index::decode(&frame)?.into()), None)),
             Wanted::Routes(_) => return Some((Opened::Routes(Routes::open(&frame)?.into()), None)),
+            Wanted::PackedRoutes(_) => return Some((Opened::PackedRoutes(detached(frame)), None)),
             Wanted::Page(_, copy) => copy,
         };
         let page = Page::open(&frame)?;
@@ -123,6 +137,12 @@ impl Wanted {
         let page = if span.is_some() { page.without_ids() } else { page.without_body() };
         Some((Opened::Page(StoredPage { place, page: page.into(), span }.into()), kept))
     }
+}
+
+/// Cuts parts that are in order into those that one request reads, and gives the extent of each request.
+pub(crate) fn requests(wanted: &[Wanted], keys: Keys) -> impl Iterator<Item = (&[Wanted], Extent)> {
+    let near = store::neighbours(wanted, JOB_GAP_BYTES, move |one| (one.address().file, one.extent(keys)));
+    near.map(move |near| (near, near[0].extent(keys).through(near[near.len() - 1].extent(keys))))
 }
 
 fn key_frames(copy: CopyFrames) -> KeyFrames<Extent> {
@@ -149,9 +169,20 @@ impl DecodedPage {
 }
 
 impl<K: From<RunPart> + From<FrameName> + Hash + Eq + Clone + Send + Sync + 'static> Reader<K> {
-    /// The frames in the `cache` are shared with the spans.
-    pub fn new(cache: Arc<Cache<K>>, decoded: Cache<RunPart>) -> Self {
-        Reader { cache, decoded }
+    /// The frames in the `cache` are shared with the spans. Beside the caches it may take `bytes`, a third of them for requests.
+    pub fn new(cache: Arc<Cache<K>>, decoded: Cache<RunPart>, bytes: u64) -> Self {
+        let (reading, held) = (Queue::of_bytes(bytes / 3), HeldParts::new((bytes - bytes / 3) as usize));
+        Reader { cache, decoded, reading, held }
+    }
+
+    /// For one query's climbs.
+    pub fn hold(&self, tree: &Tree) -> Hold {
+        self.held.hold(tree.id)
+    }
+
+    /// For routes that a climb has opened itself.
+    pub fn cache(&self, tree: &Tree, address: Address, opened: Opened) {
+        self.cache.insert(RunPart::Opened(tree.id, address).into(), opened);
     }
 
     pub fn cached(&self, tree: &Tree, address: Address) -> Option<Opened> {
@@ -168,9 +199,11 @@ impl<K: From<RunPart> + From<FrameName> + Hash + Eq + Clone + Send + Sync + 'sta
         keys: Keys,
         trace: &Trace,
     ) -> Result<Vec<(Address, Option<Opened>)>> {
-        let requests = store::neighbours(wanted, JOB_GAP_BYTES, |one| (one.address().file, one.extent(keys)));
-        let reads = requests.map(|wanted| self.open_together(tree, wanted, keys, trace.fork()));
-        Ok(try_join_all(reads.collect_vec()).await?.concat())
+        let round = trace.rounds();
+        let reads = requests(wanted, keys)
+            .map(|request| self.open_together(tree, request, keys, trace.fork_at(round)));
+        // A request that has begun goes on even if its query has ended.
+        stream::iter(reads.collect_vec()).buffered(tree.storage.settings.lookups_in_flight).try_concat().await
     }
 
     /// For a node that has just met the tree. A path would need many of these, a round or two later.
@@ -190,15 +223,17 @@ impl<K: From<RunPart> + From<FrameName> + Hash + Eq + Clone + Send + Sync + 'sta
     async fn open_together(
         &self,
         tree: &Tree,
-        wanted: &[Wanted],
+        (wanted, whole): (&[Wanted], Extent),
         keys: Keys,
         trace: Trace,
     ) -> Result<Vec<(Address, Option<Opened>)>> {
         let (id, folder, first) = (tree.id, Folder::Runs(tree.id), wanted[0]);
-        let whole = first.extent(keys).through(wanted[wanted.len() - 1].extent(keys));
         let (store, cache, all, strand) =
             (tree.storage.store.clone(), self.cache.clone(), wanted.to_vec(), trace.shared());
+        let (reading, (caller, _)) = (self.reading.clone(), Caller::asking());
         let read = async move {
+            // Its frames are copied out of the reply.
+            let _room = reading.take(caller, 2 * u64::from(whole.len)).await;
             let open = |read: Fetched| {
                 all.iter().map(|one| one.open(id, keys, &read.bytes, whole.start)).collect::<Option<Vec<_>>>()
             };
@@ -253,6 +288,7 @@ impl Cached for Opened {
         match self {
             Opened::Index(index) => index.memory_bytes(),
             Opened::Routes(routes) => routes.memory_bytes(),
+            Opened::PackedRoutes(bytes) => bytes.len(),
             Opened::Page(stored) => {
                 size_of::<StoredPage>() + stored.page.outline.memory_bytes() + stored.span.weight()
             }

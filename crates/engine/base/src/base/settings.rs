@@ -208,6 +208,11 @@ impl Shares {
     pub fn decoded_pages(&self) -> u64 {
         self.spans / 2
     }
+
+    /// For what queries are reading and holding of the runs. The cache has most of that too, and the rest fits likewise.
+    pub fn climbs(&self) -> u64 {
+        (self.queries / 4 * 3).max(2 * MIB)
+    }
 }
 
 impl Settings {

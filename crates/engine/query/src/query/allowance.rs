@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use rootline_protocol::{Code, Result};
 
 use super::piece::Piece;
 use crate::admission::Admission;
+use crate::runs::held::Hold;
 
 /// What a depth takes at worst, which is when each node is in another block.
 const DEPTH_BYTES: usize = 2 * size_of::<Piece>();
@@ -19,15 +21,32 @@ pub struct Allowance {
     /// The paths that are resolved at once.
     paths: usize,
     is_capped: bool,
+    /// Unless blocks must do.
+    pub has_levels: bool,
+    /// What a single path's pieces keep of the runs.
+    holds: Mutex<Vec<Hold>>,
 }
 
 impl Allowance {
-    pub const ADMITTED: Allowance = Allowance { admission: None, paths: 1, is_capped: false };
+    /// For a part of a path that is wanted whole, by a query that is admitted already.
+    pub fn admitted() -> Self {
+        Allowance { admission: None, paths: 1, is_capped: false, has_levels: true, holds: Mutex::default() }
+    }
 
     /// For resolving this many depths of each of `paths`.
     pub fn new(admission: &Arc<Admission>, paths: usize, depths: usize) -> Self {
         let is_capped = depths > Self::safe_depths(admission, paths) as usize;
-        Allowance { admission: Some(admission.clone()), paths, is_capped }
+        Allowance { admission: Some(admission.clone()), paths, is_capped, ..Allowance::admitted() }
+    }
+
+    /// Whether the depths around those that it is for are wanted too, so that to read them is no waste.
+    pub fn is_for_a_part(&self) -> bool {
+        self.admission.is_none()
+    }
+
+    /// Counts these parts of the runs until the allowance ends.
+    pub fn keep(&self, hold: Hold) {
+        self.holds.lock().extend((self.paths == 1).then_some(hold));
     }
 
     /// This many depths fit however they are stored.
@@ -63,9 +82,11 @@ impl Allowance {
     pub async fn expect(&self, bytes: usize) -> Result<()> {
         let Some(admission) = &self.admission else { return Ok(()) };
         admission.hold(bytes * self.paths).await;
-        match self.is_capped && bytes * self.paths > admission.most_bytes() {
-            true => Err(Code::TooLarge.error("too many pieces at once")),
-            false => Ok(()),
-        }
+        if bytes * self.paths > admission.most_bytes() { self.ask_for_fewer_depths() } else { Ok(()) }
+    }
+
+    /// For a path that has run out of room. If its depths are few enough to fit in blocks, it goes on with those.
+    pub fn ask_for_fewer_depths(&self) -> Result<()> {
+        if self.is_capped { Err(Code::TooLarge.error("too many pieces at once")) } else { Ok(()) }
     }
 }

@@ -12,6 +12,8 @@
 //! An ancestor waits while a lookup for a deeper one may make it needless. So a path with a row and runs takes a few rounds
 //! and no blocks. Where runs lack an ancestor, the descent is that of the skiptree. Where rows are lacking, it takes a few
 //! rounds more for each promotion between two tops of the tower.
+//!
+//! Blocks also stand in for a cell if the query has no room for its pages, or needs so little of them that blocks are cheaper.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -25,7 +27,7 @@ use futures::stream::FuturesUnordered;
 use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Keys, NodeId, Result};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Queries;
 use super::piece::{Nodes, Piece, check_gap_free};
@@ -37,17 +39,26 @@ use crate::catalog::Tree;
 use crate::format::cell_runs::RunsManifest;
 use crate::format::names::is_value_file;
 use crate::format::spine::{SpineRow, TrunkPage};
+use crate::lsm::BodyPart;
 use crate::runs::cells::Rules;
+use crate::runs::cells::climb::Reach;
 use crate::runs::cells::format::Address;
 use crate::runs::cells::label::{Cell, Label, Loose};
-use crate::runs::climber::{Climbed, Climber};
+use crate::runs::climber::{Climbed, Climber, FEW_BYTES, Purpose, Refusal, Wishes};
 use crate::runs::read::{Opened, Wanted};
 use crate::runs::span::usable;
 use crate::runs::{labels, place, spine};
 use crate::skiptree::{Ancestry, Coverage, Link};
+use crate::store::JOB_GAP_BYTES;
 
 /// So many blocks take no more reads than a climb.
 const FEW_BLOCKS: usize = 2;
+/// A descent from an ancestor to a given depth reads about so many blocks.
+const BLOCKS_TO_CLOSE_IN: u32 = 8;
+/// The leaf's stays tell little about those further up, so none is expected to have more nodes than this.
+const LIKELY_STAY: u32 = 32;
+/// A climb usually reads indexes, routes and pages. After so many lookups in its cell, no ancestor waits for what it may yet find.
+const PATIENT_LOOKUPS: u32 = 4;
 
 pub async fn resolve(path: Path<'_>, depths: Range<u32>, trace: &Trace) -> Result<Vec<Piece>> {
     let Path { tree, leaf, .. } = path;
@@ -60,14 +71,16 @@ pub async fn resolve(path: Path<'_>, depths: Range<u32>, trace: &Trace) -> Resul
     let Some(manifest) = manifest.filter(|manifest| !manifest.runs.is_empty()) else {
         return path.resolve_without_spans(depths, trace.clone()).await;
     };
+    let stay = (leaf.link.depth - entry.trail[0].depth) / entry.trail.len() as u32;
+    let resolver = |may_guess| Resolver::new(path, depths.clone(), manifest.clone(), may_guess, stay, trace);
     // Pieces that join up as far as the leaf are its path, however they were found.
     if depths.end > leaf.link.depth {
-        match Resolver::new(path, depths.clone(), manifest.clone(), true, trace).run().await {
+        match resolver(true).run().await {
             Err(error) if error.code == Code::Corrupt => {}
             pieces => return pieces,
         }
     }
-    match Resolver::new(path, depths.clone(), manifest, false, trace).run().await {
+    match resolver(false).run().await {
         Err(error) if error.code == Code::Corrupt => path.resolve_without_spans(depths, trace.clone()).await,
         pieces => pieces,
     }
@@ -155,7 +168,13 @@ struct Resolver<'a> {
     trace: Trace,
     /// Whether to trust a row that has only the hash of the path's cell.
     may_guess: bool,
+    /// The nodes that the path has in a block, going by its last few.
+    stay: u32,
     climber: Climber,
+    /// How often each cell's runs were asked.
+    climbs: FxHashMap<Cell, u32>,
+    /// The cells that are left to the blocks.
+    shunned: FxHashSet<Cell>,
     coverage: Coverage,
     /// These three are by depth, and a stretch by that of its last node.
     known: BTreeMap<u32, Known>,
@@ -176,6 +195,7 @@ impl<'a> Resolver<'a> {
         depths: Range<u32>,
         manifest: Arc<RunsManifest>,
         may_guess: bool,
+        stay: u32,
         trace: &Trace,
     ) -> Self {
         let (known, tops, stretches, asked_rows, due, in_runs, prefetched) = Default::default();
@@ -184,7 +204,10 @@ impl<'a> Resolver<'a> {
             rules: labels::rules(path.tree),
             trace: trace.clone(),
             may_guess,
-            climber: Climber::new(manifest),
+            stay: stay.clamp(1, LIKELY_STAY),
+            climber: Climber::new(manifest, path.queries.runs.hold(path.tree)),
+            climbs: FxHashMap::default(),
+            shunned: FxHashSet::default(),
             coverage: Coverage::new(depths),
             known,
             tops,
@@ -284,13 +307,21 @@ impl<'a> Resolver<'a> {
         let Some((cell, seconds, trunk)) = stretch else {
             return Ok(Some((Lookup::Block { is_probe: true }, after(top))));
         };
-        let (Path { queries, tree, recall, .. }, least) = (self.path, self.coverage.wanted.start);
-        let cached = |address| queries.runs.cached(tree, address).or_else(|| recall?.opened(address));
-        let climbed = self.climber.trunk(&trunk, &self.coverage.wanted, &cached);
-        match climbed
-            .or_else(|| Some(self.climber.climb(cell?, (link, least), &seconds, &self.rules, &cached)))
-        {
-            Some(Climbed::Wants(wanted)) => return Ok(Some((Lookup::Runs(wanted), after(top)))),
+        match self.climb(link, cell, &seconds, &trunk)? {
+            Some(Climbed::Wants(Wishes { wanted, reach })) => {
+                let climbs =
+                    cell.map_or(0, |cell| *self.climbs.entry(cell).and_modify(|n| *n += 1).or_insert(1));
+                let end = match reach {
+                    Reach::Gap(end) => Some(end),
+                    Reach::Unknown(end) if climbs > PATIENT_LOOKUPS => Some(end),
+                    Reach::Unknown(_) | Reach::End => None,
+                };
+                // Only a route has named it. So it must lie above the last depth, where the pieces below will prove it.
+                if let Some(end) = end.filter(|end| end.depth + 1 < self.coverage.wanted.end) {
+                    self.learn(end, cell, round);
+                }
+                return Ok(Some((Lookup::Runs(wanted), after(end.max(top)))));
+            }
             Some(Climbed::Done { pieces, above }) if !pieces.is_empty() => {
                 self.known.remove(&link.depth);
                 for piece in pieces.into_iter().map(Piece::of_run) {
@@ -306,6 +337,59 @@ impl<'a> Resolver<'a> {
             },
         }
         Ok(None)
+    }
+
+    /// Goes up from an ancestor by its trunk or its cell. `None` if it is left to the blocks.
+    fn climb(
+        &mut self,
+        link: Link,
+        cell: Option<Cell>,
+        seconds: &RangeInclusive<u64>,
+        trunk: &[TrunkPage],
+    ) -> Result<Option<Climbed>> {
+        let (Path { queries, tree, recall, allowance, .. }, wanted) = (self.path, &self.coverage.wanted);
+        let cached = |address| queries.runs.cached(tree, address).or_else(|| recall?.opened(address));
+        let (start, purpose) = ((link, wanted.start), self.purpose(link));
+        let climbed = self.climber.trunk(trunk, wanted, &self.rules, &cached).or_else(|| {
+            let cell = cell.filter(|cell| !self.shunned.contains(cell))?;
+            Some(self.climber.climb(cell, start, seconds, purpose, &self.rules, &cached))
+        });
+        for (address, routes) in self.climber.take_unpacked() {
+            recall.inspect(|recall| recall.keep_opened(&[(address, Some(routes.clone()))]));
+            queries.runs.cache(tree, address, routes);
+        }
+        if let Some(Err(refusal)) = &climbed {
+            if let Refusal::NoRoom = refusal {
+                allowance.ask_for_fewer_depths()?;
+            }
+            self.shunned.extend(cell);
+        }
+        Ok(climbed.and_then(Result::ok))
+    }
+
+    /// A climb from here may waste as many bytes as the blocks of its wanted nodes could have, or as their heads' requests are worth.
+    fn purpose(&self, link: Link) -> Purpose {
+        let (Path { tree, leaf, selector, allowance, recall, .. }, wanted) =
+            (self.path, &self.coverage.wanted);
+        let body = selector.and_then(|selector| selector.wants().beside(Some(&leaf.head)));
+        let most_node_bytes = match body {
+            Some(BodyPart::Events | BodyPart::Whole) => u32::MAX,
+            Some(BodyPart::Keys) | None => JOB_GAP_BYTES / self.stay,
+        };
+        if allowance.is_for_a_part() {
+            return Purpose { most_node_bytes, ..Purpose::ALL };
+        }
+        let (block_bytes, passed) =
+            (tree.storage.settings.block_bytes as u32, (link.depth + 1).saturating_sub(wanted.end));
+        let waste = u64::from(block_bytes * if passed == 0 { 1 } else { BLOCKS_TO_CLOSE_IN });
+        Purpose {
+            passed,
+            needed: link.depth + 1 - passed - wanted.start,
+            // The other paths of the question probably need the same pages.
+            waste: if recall.is_some() { waste.max(FEW_BYTES) } else { waste },
+            waste_per_node: block_bytes / self.stay,
+            most_node_bytes,
+        }
     }
 
     fn ask(&mut self, link: Link, lookup: Lookup, holds_back: u32, round: u32) {
@@ -451,6 +535,7 @@ impl<'a> Resolver<'a> {
     /// Long pieces get their depths first, since a whole copy is cached as it is sent.
     async fn finish(mut self) -> Result<Vec<Piece>> {
         let (wanted, mut pieces) = (self.coverage.wanted, Vec::new());
+        self.path.allowance.keep(self.climber.into_hold());
         let mut coverage = Coverage::new(wanted.clone());
         self.in_runs.sort_by_key(|piece| Reverse(piece.depths.len()));
         for Piece { depths, nodes } in self.in_runs.into_iter().chain(self.stays.finish().await) {

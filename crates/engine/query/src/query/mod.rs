@@ -74,7 +74,11 @@ impl Queries {
         Arc::new(Queries {
             runtime: storage.runtime.clone(),
             spans: Spans::new(shares.spans, parts.clone(), &storage.runtime),
-            runs: Reader::new(parts.clone(), Cache::new(shares.decoded_pages(), storage.runtime.clone())),
+            runs: Reader::new(
+                parts.clone(),
+                Cache::new(shares.decoded_pages(), storage.runtime.clone()),
+                shares.climbs(),
+            ),
             parts,
             encodings: Flights::default(),
             homes: homes::Homes::default(),

@@ -7,7 +7,7 @@ use rootline_protocol::{NodeId, Result};
 
 use crate::base::fault::broken_links;
 use crate::runs::climber::PagePiece;
-use crate::runs::read::StoredPage;
+use crate::runs::read::{PagePlace, StoredPage};
 use crate::runs::span::Span;
 use crate::skiptree::{IdRuns, Link};
 
@@ -35,6 +35,17 @@ pub enum Nodes {
         position: u32,
         page: Arc<StoredPage>,
     },
+    /// The same for a piece that is kept for long. A page's outline would be far larger.
+    Chain(Arc<Chain>),
+}
+
+pub struct Chain {
+    /// These three are of its first node.
+    pub depth: u32,
+    pub parent: Option<NodeId>,
+    pub position: u32,
+    pub ids: IdRuns,
+    pub page: PagePlace,
 }
 
 impl Piece {
@@ -53,6 +64,15 @@ impl Piece {
         Some((page, first..first + self.depths.len()))
     }
 
+    /// The same without the page's outline.
+    pub fn place_in_page(&self) -> Option<(PagePlace, Range<usize>)> {
+        let Nodes::Chain(chain) = &self.nodes else {
+            return self.in_page().map(|(page, positions)| (page.place, positions));
+        };
+        let first = (chain.position + self.depths.start - chain.depth) as usize;
+        Some((chain.page, first..first + self.depths.len()))
+    }
+
     /// Also knows the parent of the first node.
     pub fn id_at(&self, wanted: u32) -> Option<NodeId> {
         match &self.nodes {
@@ -65,6 +85,8 @@ impl Piece {
             }
             Nodes::Stay { depth, ids, .. } => ids.nth(wanted.checked_sub(*depth)?),
             Nodes::Span(span) => span.head.id_at(wanted),
+            Nodes::Chain(chain) if wanted + 1 == chain.depth => chain.parent,
+            Nodes::Chain(chain) => chain.ids.nth(wanted.checked_sub(chain.depth)?),
         }
     }
 
@@ -72,6 +94,7 @@ impl Piece {
         let within = |first| self.depths.start - first..self.depths.end - first;
         match &self.nodes {
             Nodes::Stay { depth, ids, .. } => Ok(ids.slice(within(*depth))),
+            Nodes::Chain(chain) => Ok(chain.ids.slice(within(chain.depth))),
             Nodes::Page { .. } => {
                 let ids =
                     self.in_page().map_or(&[][..], |(page, positions)| &page.page.outline.ids[positions]);

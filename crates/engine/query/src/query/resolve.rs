@@ -92,6 +92,7 @@ impl<'a> Path<'a> {
     /// For a single path with an admission they may be only the deepest ones, where their spans' heads are very large.
     pub async fn resolve(self, depths: Range<u32>, trace: &Trace) -> Result<Vec<Piece>> {
         match self.tree.may_have_spans() {
+            _ if !self.allowance.has_levels => self.resolve_without_spans(depths, trace.clone()).await,
             true => old_spans::resolve(self, depths, trace).await,
             false => by_cell::resolve(self, depths, trace).boxed().await,
         }

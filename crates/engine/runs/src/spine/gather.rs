@@ -12,7 +12,7 @@ use crate::base::Trace;
 use crate::base::fault::{Outcome, broken_links};
 use crate::catalog::Tree;
 use crate::cells::label::Cell;
-use crate::climber::{Climbed, Climber, PagePiece};
+use crate::climber::{Climbed, Climber, PagePiece, Purpose, Wishes};
 use crate::format::cell_runs::RunsManifest;
 use crate::format::spine::Exit;
 use crate::labels;
@@ -51,7 +51,7 @@ impl<'a> Gatherer<'a> {
     pub fn new(tree: &'a Tree, manifest: &RunsManifest) -> Self {
         let (runtime, bytes) = (&tree.storage.runtime, MOST_BYTES as u64);
         let frames = Arc::new(Cache::new(bytes, runtime.clone()));
-        let reader = Reader::new(frames.clone(), Cache::new(bytes, runtime.clone()));
+        let reader = Reader::new(frames.clone(), Cache::new(bytes, runtime.clone()), 2 * bytes);
         Gatherer { tree, manifest: manifest.clone().into(), frames, reader }
     }
 
@@ -89,19 +89,22 @@ impl<'a> Gatherer<'a> {
     ) -> Outcome<Option<Vec<Nodes>>> {
         let (tree, least) = (self.tree, above.map_or(0, |above| above.node.depth + 1));
         let seconds = above.map_or(0, |above| above.second.min(exit.second))..=exit.second;
-        let (mut climber, rules) = (Climber::new(self.manifest.clone()), labels::rules(tree));
+        let (mut climber, rules) =
+            (Climber::new(self.manifest.clone(), self.reader.hold(tree)), labels::rules(tree));
         let (mut all, mut next, mut blocks) = (Vec::new(), Some(exit.node), 0);
         let fits = |nodes: &Nodes| bytes.fetch_add(nodes.payloads.byte_len(), Relaxed) < MOST_BYTES;
         while let Some(node) = next.filter(|node| node.depth >= least) {
             let climb = |cell| {
-                climber.climb(Cell(cell), (node, least), &seconds, &rules, &|at| self.reader.cached(tree, at))
+                let cached = |at| self.reader.cached(tree, at);
+                climber.climb(Cell(cell), (node, least), &seconds, Purpose::ALL, &rules, &cached)
             };
             let pieces = match exit.cell.map(climb) {
-                Some(Climbed::Wants(wanted)) => {
+                Some(Ok(Climbed::Wants(Wishes { wanted, .. }))) => {
                     climber.take(self.reader.open(tree, &wanted, Keys::All, &Trace::default()).await?, None);
                     continue;
                 }
-                Some(Climbed::Done { pieces, .. }) => pieces,
+                Some(Ok(Climbed::Done { pieces, .. })) => pieces,
+                Some(Err(_)) => return Ok(None),
                 None => Vec::new(),
             };
             blocks += usize::from(pieces.is_empty());

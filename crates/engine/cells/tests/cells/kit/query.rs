@@ -10,7 +10,7 @@ use itertools::Itertools;
 use rootline_engine_base::format::contents::decode_body;
 use rootline_engine_base::format::span::SpanHead;
 use rootline_engine_base::skiptree::Link;
-use rootline_engine_cells::climb::{Climb, Held, Want, climb};
+use rootline_engine_cells::climb::{Climb, Held, Want, Wants, climb};
 use rootline_engine_cells::format::{Address, CopyFrames, Page, Routes};
 use rootline_engine_cells::label::Cell;
 use rootline_protocol::reply::Group;
@@ -36,7 +36,7 @@ impl Held for Cache {
         self.pages.get(&address).cloned()
     }
 
-    fn routes(&self, address: Address) -> Option<Arc<Routes>> {
+    fn routes(&self, address: Address, _all: Address) -> Option<Arc<Routes>> {
         self.routes.get(&address).cloned()
     }
 }
@@ -121,8 +121,12 @@ impl Query<'_> {
         while let Some(node) = next.filter(|node| node.depth >= stretch.first_depth) {
             let found = stretch.cell.map(|cell| climb(cell, (node, 0), &files, &*self.cache, &log.rules));
             match found {
-                Some(Climb::Wants(wants)) => {
-                    self.read(&wants);
+                Some(Climb::Wants(Wants { parts, routes_ahead, .. })) => {
+                    let ahead = routes_ahead.into_iter().flat_map(|(file, fences)| {
+                        fences.iter().map(move |fence| Address { file, extent: fence.extent })
+                    });
+                    let ahead = ahead.filter(|address| !self.cache.routes.contains_key(address));
+                    self.read(&parts.into_keys().chain(ahead.map(Want::Routes)).collect());
                     round += 1;
                 }
                 Some(Climb::Done { pieces, above }) if !pieces.is_empty() => {

@@ -42,7 +42,9 @@ pub struct KeptParents {
 fn key_of(piece: &Piece) -> (PieceKey, usize) {
     let (below, nodes) = match &piece.nodes {
         Nodes::Span(span) => (Some(span.name.id), span.head.depths().len()),
-        Nodes::Stay { .. } | Nodes::Page { .. } => (piece.id_at(piece.depths.end - 1), piece.depths.len()),
+        Nodes::Stay { .. } | Nodes::Page { .. } | Nodes::Chain(_) => {
+            (piece.id_at(piece.depths.end - 1), piece.depths.len())
+        }
     };
     ((piece.depths.clone(), below), ID_WORK * nodes)
 }

@@ -49,12 +49,14 @@ impl Line {
         let (mut depths, mut runs) = (0..leaf.link.depth + 1, Vec::new());
         while !depths.is_empty() {
             for piece in survey.last_pieces(leaf, &mut depths, None).await?.iter().rev() {
-                let (ids, mut depth) = (piece.ids()?, piece.depths.end);
-                survey.keep(ids.0.len() * size_of::<Link>(), "ask a node with more memory")?;
+                let (ids, mut depth, before) = (piece.ids()?, piece.depths.end, runs.len());
                 for run in ids.0.iter().rev() {
                     depth -= (run.end - run.start) as u32;
+                    // So its size does not depend on where the pieces end.
+                    runs.pop_if(|below: &mut Link| below.id == run.end);
                     runs.push(Link { depth, id: run.start });
                 }
+                survey.keep((runs.len() - before) * size_of::<Link>(), "ask a node with more memory")?;
                 tokio::task::coop::consume_budget().await;
             }
         }

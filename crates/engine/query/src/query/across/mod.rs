@@ -22,6 +22,7 @@ mod census;
 mod children;
 mod counts;
 mod descendants;
+mod distinct;
 mod export;
 mod hits;
 mod kept_parents;

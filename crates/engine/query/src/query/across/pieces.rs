@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Payloads, Result, Rows};
@@ -30,7 +31,8 @@ impl Survey {
         selector: Option<&Selector>,
     ) -> Result<Vec<Piece>> {
         let resolve = async |paths, depths: Range<u32>| {
-            let allowance = Allowance::new(&self.admission, paths, depths.len());
+            let mut allowance = Allowance::new(&self.admission, paths, depths.len());
+            allowance.has_levels = self.has_levels.load(Relaxed);
             Box::pin(Path { selector, ..self.path(leaf, &allowance) }.resolve(depths, &Trace::default()))
                 .await
         };
@@ -67,7 +69,7 @@ impl Survey {
             Nodes::Span(span) => {
                 (self.rows_of_span(span, piece.depths.clone(), selector).await, Some(span.name.id))
             }
-            Nodes::Page { .. } => {
+            Nodes::Page { .. } | Nodes::Chain(_) => {
                 (Box::pin(self.rows_of_page(piece, selector)).await, piece.id_at(piece.depths.end - 1))
             }
         };
@@ -76,7 +78,8 @@ impl Survey {
         }
         let below = below.ok_or_else(|| broken_links(0))?;
         let (leaf, mut rows) = (find(&self.tree, below, &Trace::default()).await?, Rows::default());
-        let path = self.path(&leaf, &Allowance::ADMITTED);
+        let allowance = Allowance::admitted();
+        let path = self.path(&leaf, &allowance);
         for stay in path.resolve_without_spans(piece.depths.clone(), Trace::default()).await? {
             let more = self.rows_of_stay(&stay, selector).await?;
             rows.extend_from(&more, 0..more.len());
@@ -108,11 +111,11 @@ impl Survey {
     }
 
     async fn rows_of_page(&self, piece: &Piece, selector: &Arc<Selector>) -> Outcome<Rows> {
-        let (stored, positions) = piece.in_page().expect("it is in a page");
-        let (bytes, depths, for_job) = (stored.place.bytes, piece.depths.clone(), selector.clone());
+        let (place, positions) = piece.place_in_page().expect("it is in a page");
+        let (bytes, depths, for_job) = (place.bytes, piece.depths.clone(), selector.clone());
         self.admission.work(bytes).await;
         let _memory = self.admission.take(Need::Encode, 2 * bytes).await;
-        let page = self.queries.runs.decode(&self.tree, stored.place, &Trace::default()).await?;
+        let page = self.queries.runs.decode(&self.tree, place, &Trace::default()).await?;
         let mut parent = depths.start.checked_sub(1).and_then(|above| piece.id_at(above));
         let select = move || {
             let (ids, payloads, mut rows) = (page.ids(), page.payloads(), Rows::default());

@@ -201,7 +201,7 @@ impl Precursors {
     }
 
     async fn deepest_in(&self, piece: Piece) -> Result<Option<u32>> {
-        if let Nodes::Span(_) | Nodes::Page { .. } = piece.nodes {
+        if !matches!(piece.nodes, Nodes::Stay { .. }) {
             return Ok(self.spans.last(&piece, 1).await?.map(|(depth, _)| depth));
         }
         let positions = self.in_stay(&piece.ids()?, &LastBlock::default()).await?;

@@ -1,6 +1,7 @@
 //! What the work for one question shares, and the memory that all such questions share.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use futures::FutureExt;
@@ -35,6 +36,8 @@ pub struct Survey {
     light_reads: Arc<ReadAhead>,
     /// Its reply is sent as it is made.
     pub is_stream: bool,
+    /// Unless its paths must come from blocks.
+    pub has_levels: AtomicBool,
     pub paths_at_once: usize,
     pub path_turns: Semaphore,
     /// For a path that takes the whole place.
@@ -98,6 +101,7 @@ impl Survey {
             tree,
             admission,
             is_stream,
+            has_levels: true.into(),
             paths_at_once,
             path_turns: Semaphore::new(paths_at_once),
             long_path_turn: Semaphore::new(1),

@@ -1,26 +1,26 @@
 //! The union of many paths: each node once, after its parent.
 //!
-//! All the paths are resolved side by side. Their pieces overlap, and not only where they are equal. But two pieces
-//! that share nodes share them from the start of the one that starts deeper. So the pieces are taken by their first
-//! depth, and each cuts what it shares off those that start in it.
+//! All the paths are resolved side by side, and their pieces are made `distinct`. The heads of copies can take more memory than
+//! the pieces of blocks would, so a union that is too large with the levels starts again without them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
-use rangemap::RangeSet;
+use rootline_macros::boxed;
 use rootline_protocol::{Code, Format, Leaves, NodeId, PathQuery, PathsQuery, Result, limits};
 
+use super::distinct::{Distinct, disjoint};
 use super::kept_parents::KeptParents;
 use super::matches::Matches;
 use super::reply::{Chunks, chunks};
 use super::survey::Survey;
 use super::union_parts::Encoder;
 use super::unsent::{Planned, Unsent};
-use crate::base::fault::broken_links;
 use crate::base::{Trace, chunks};
 use crate::catalog::Tree;
 use crate::query::piece::{Nodes, Piece};
@@ -28,16 +28,15 @@ use crate::query::recall::Recall;
 use crate::query::resolve::{Found, find_for};
 use crate::query::select::Selector;
 use crate::query::{Queries, keys};
-use crate::runs::span::Span;
 use crate::skiptree::Link;
 
 /// A union of so few needs a place only if it proves heavy.
 const FEW_PATHS: usize = 8;
-const PATHS_IN_FLIGHT: usize = 512;
+/// For each path that is being resolved, so many have their leaves looked up. Each holds its leaf's head.
+const LEAVES_PER_PATH: usize = 4;
 /// A part is made of pieces that hold this much, where one in a block counts as at least the second.
 const PART_BYTES: usize = 2 << 20;
 const STAY_BYTES: usize = 16 << 10;
-const PIECE_BYTES: usize = 2 * size_of::<Piece>();
 pub(super) const FEWER_PATHS: &str = "ask for fewer paths at once";
 
 pub async fn union(
@@ -46,12 +45,32 @@ pub async fn union(
     query: &PathsQuery,
     format: Format,
 ) -> Result<Chunks> {
+    let distinct = Arc::<Mutex<Distinct>>::default();
+    match union_of(queries, tree.clone(), query, format, distinct.clone(), true).await {
+        Err(error) if error.code == Code::TooLarge && distinct.lock().has_any_of_the_levels() => {
+            drop(distinct);
+            union_of(queries, tree, query, format, Arc::default(), false).await
+        }
+        union => union,
+    }
+}
+
+#[boxed]
+async fn union_of(
+    queries: &Arc<Queries>,
+    tree: Arc<Tree>,
+    query: &PathsQuery,
+    format: Format,
+    distinct: Arc<Mutex<Distinct>>,
+    has_levels: bool,
+) -> Result<Chunks> {
     let survey = match &query.leaves {
         Leaves::Ids(ids) if ids.len() <= FEW_PATHS => {
             Survey::small_stream(queries, tree.clone(), &query.path.filter)
         }
         _ => Survey::stream(queries, tree.clone(), &query.path.filter).await,
     };
+    survey.has_levels.store(has_levels, Relaxed);
     tree.renew_manifests(&Trace::default());
     let leaves = match &query.leaves {
         Leaves::Ids(ids) => ids.iter().copied().collect(),
@@ -67,15 +86,16 @@ pub async fn union(
         survey: survey.clone(),
         query: query.path.clone(),
         selector: selector.clone(),
-        distinct: Mutex::default(),
+        distinct,
         cut_short: Mutex::default(),
     });
+    let in_flight = LEAVES_PER_PATH * survey.paths_at_once;
     let resolve = |leaf| queries.runtime.spawn_child(gathering.clone().add_path(leaf));
-    let resolved = stream::iter(leaves).map(resolve).buffer_unordered(PATHS_IN_FLIGHT);
+    let resolved = stream::iter(leaves).map(resolve).buffer_unordered(in_flight);
     let any_leaf = resolved.try_fold(None, async |_, leaf| Ok(Some(leaf))).await?;
     let cut_short = std::mem::take(&mut *gathering.cut_short.lock());
     let link = |(highest, leaf)| queries.runtime.spawn_child(gathering.clone().link_upwards(leaf, highest));
-    stream::iter(cut_short).map(link).buffer_unordered(PATHS_IN_FLIGHT).try_collect::<()>().await?;
+    stream::iter(cut_short).map(link).buffer_unordered(in_flight).try_collect::<()>().await?;
     let distinct = std::mem::take(&mut *gathering.distinct.lock());
     let (bytes, distinct) = (distinct.bytes, distinct.into_pieces());
     let work = distinct.iter().map(|piece| piece.depths.len()).sum();
@@ -110,6 +130,7 @@ fn weight(piece: &Piece, selector: &Selector) -> usize {
     match &piece.nodes {
         Nodes::Stay { node_bytes, .. } => STAY_BYTES.max(*node_bytes as usize * piece.depths.len()),
         Nodes::Page { page, .. } => page.place.bytes,
+        Nodes::Chain(chain) => chain.page.bytes,
         Nodes::Span(span) => span.head.decoded_bytes(&selector.filter, selector.keys),
     }
 }
@@ -133,18 +154,9 @@ struct Gathering {
     selector: Arc<Selector>,
     matches: Matches,
     kept_parents: Option<Arc<KeptParents>>,
-    distinct: Mutex<Distinct>,
+    distinct: Arc<Mutex<Distinct>>,
     /// The highest kept node of each path that `last` has cut short, with its leaf.
     cut_short: Mutex<BTreeMap<Link, NodeId>>,
-}
-
-#[derive(Default)]
-struct Distinct {
-    /// By their depths and last node.
-    stays: BTreeMap<(u32, u32, Option<NodeId>), Piece>,
-    /// By their first depth and last node, each with the depths that are wanted.
-    spans: BTreeMap<(u32, NodeId), (Arc<Span>, RangeSet<u32>)>,
-    bytes: usize,
 }
 
 impl Gathering {
@@ -172,7 +184,7 @@ impl Gathering {
                 if let Some(kept_parents) = &self.kept_parents {
                     kept_parents.add(&self.matches, &piece, &mut highest_kept).await?;
                 }
-                let bytes = self.distinct.lock().add(piece, selector);
+                let bytes = self.distinct.lock().add(piece, selector)?;
                 survey.keep(bytes, FEWER_PATHS)?;
             }
         }
@@ -185,83 +197,5 @@ impl Gathering {
         let Some(kept_parents) = &self.kept_parents else { return Ok(()) };
         let leaf = find_for(&self.survey.tree, leaf, Some(&self.selector), &Trace::default()).await?;
         kept_parents.link_upwards(&leaf, highest, &self.selector).await
-    }
-}
-
-impl Distinct {
-    /// Returns how much more memory it takes.
-    fn add(&mut self, piece: Piece, selector: &Selector) -> usize {
-        let bytes = self.insert(piece, selector);
-        self.bytes += bytes;
-        bytes
-    }
-
-    fn insert(&mut self, piece: Piece, selector: &Selector) -> usize {
-        let Nodes::Span(span) = &piece.nodes else {
-            let key = (piece.depths.start, piece.depths.end, piece.id_at(piece.depths.end - 1));
-            let ids = piece.in_page().map_or(0, |(_, positions)| size_of::<NodeId>() * positions.len());
-            return if self.stays.insert(key, piece).is_none() { PIECE_BYTES + ids } else { 0 };
-        };
-        let mut bytes = 0;
-        let (_, depths) = self.spans.entry((span.name.depth, span.name.id)).or_insert_with(|| {
-            let mut span = Span::clone(span);
-            span.head.contents.narrow_kinds(selector.filter.kinds.as_ref());
-            bytes = span.head.memory_bytes();
-            (Arc::new(span), RangeSet::new())
-        });
-        let before = depths.len();
-        depths.insert(piece.depths);
-        bytes + PIECE_BYTES * depths.len().saturating_sub(before)
-    }
-
-    fn into_pieces(self) -> Vec<Piece> {
-        let of_spans = self.spans.into_values().flat_map(|(span, depths)| {
-            depths.into_iter().map(move |depths| Piece { depths, nodes: Nodes::Span(span.clone()) })
-        });
-        of_spans.chain(self.stays.into_values()).collect()
-    }
-}
-
-/// The same nodes, each in one piece, by the pieces' first depths.
-fn disjoint(pieces: Vec<Piece>) -> Result<Vec<Piece>> {
-    let mut waiting = Waiting::default();
-    for piece in pieces {
-        let first = piece.id_at(piece.depths.start).ok_or_else(|| broken_links(0))?;
-        waiting.add(first, piece);
-    }
-    let mut taken = Vec::new();
-    while let Some(Link { id, .. }) = waiting.order.pop_first() {
-        let Some(starting_here) = waiting.by_first_id.get_mut(&id) else { continue };
-        let longest =
-            starting_here.iter().position_max_by_key(|piece| piece.depths.end).expect("no list is empty");
-        let piece = starting_here.swap_remove(longest);
-        let ids = piece.ids()?;
-        let inside = ids
-            .0
-            .iter()
-            .flat_map(|run| waiting.by_first_id.extract_if(run.clone(), |_, _| true).collect_vec());
-        for mut other in inside.flat_map(|(_, pieces)| pieces).collect_vec() {
-            let (theirs, ours) =
-                (other.ids()?, ids.slice(other.depths.start - piece.depths.start..ids.len()));
-            let shared = theirs.iter().zip(ours.iter()).take_while(|(a, b)| a == b).count() as u32;
-            other.depths.start += shared;
-            theirs.nth(shared).into_iter().for_each(|first| waiting.add(first, other.clone()));
-        }
-        taken.push(piece);
-    }
-    Ok(taken)
-}
-
-#[derive(Default)]
-struct Waiting {
-    by_first_id: BTreeMap<NodeId, Vec<Piece>>,
-    /// May name nodes at which no piece starts any more.
-    order: BTreeSet<Link>,
-}
-
-impl Waiting {
-    fn add(&mut self, first: NodeId, piece: Piece) {
-        self.order.insert(Link { depth: piece.depths.start, id: first });
-        self.by_first_id.entry(first).or_default().push(piece);
     }
 }

@@ -122,7 +122,7 @@ pub async fn home(
     roster: &Roster,
     trace: &Trace,
 ) -> Result<Option<String>> {
-    let (tree, selector, allowance) = (&tree, Selector::of(query), &Allowance::ADMITTED);
+    let (tree, selector, allowance) = (&tree, Selector::of(query), &Allowance::admitted());
     let leaf = &find_for(tree, leaf, Some(&selector), trace).await?;
     let Some(depth) = naming_depth(tree, leaf) else { return Ok(None) };
     let path = Path { queries, tree, leaf, allowance, recall: None, selector: None, prefetch: None };
@@ -130,7 +130,7 @@ pub async fn home(
     let name = match &pieces[0].nodes {
         Nodes::Span(span) => Some(span.name.id),
         Nodes::Page { page, .. } => Some(name_of(page.place)),
-        Nodes::Stay { .. } => pieces[0].id_at(depth),
+        Nodes::Stay { .. } | Nodes::Chain(_) => pieces[0].id_at(depth),
     };
     let visit = name.map(|name| Visit::new(tree, name, &selector, format));
     let passed_on = visit.filter(|&visit| !queries.homes.keeps(visit, roster.count(Role::Query)));

@@ -156,6 +156,7 @@ impl Step {
                     continue;
                 }
                 Nodes::Page { .. } => unreachable!("it is in a page"),
+                Nodes::Chain(_) => unreachable!("only a union keeps those"),
             };
             let ids = ids.slice(depths.start - depth..depths.end - depth);
             let head = ids.iter().next().and_then(|id| tree.storage.cached_head(tree.id, id));
