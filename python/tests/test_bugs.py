@@ -15,8 +15,8 @@ def message(bug: str, rng: random.Random) -> str:
         case "lost write N on […]":
             nodes = [f"n{rng.randrange(9)}" for _ in range(rng.randrange(5))]
             return f"lost write {uuid.UUID(int=rng.getrandbits(128))} on {nodes}"
-        case "KeyError: N in raft.apply":
-            frame = f'  File "raft.py", line {rng.randrange(900)}, in apply\n    log[index]'
+        case "KeyError: N in raft.apply at line 40":
+            frame = '  File "raft.py", line 40, in apply\n    log[index]'
             return f"Traceback (most recent call last):\n{frame}\nKeyError: {rng.randrange(10**6)}"
         case _:
             return bug.replace("N", hex(rng.getrandbits(40)))
@@ -36,7 +36,7 @@ def grow(tree: Tree, bugs: list[str]) -> dict[str, list[tuple[int, int]]]:
 
 def test_bugs_equal_an_independent_count(client: rootline.Client) -> None:
     tree = client.create_tree("counted", partitions=8)
-    crashes = grow(tree, ["lost write N on […]", "KeyError: N in raft.apply", "double free of N"])
+    crashes = grow(tree, ["lost write N on […]", "KeyError: N in raft.apply at line 40", "double free of N"])
     found = tree.bugs()
     assert (found.total, found.total_bugs, found.new_bugs) == (400, 3, 3)
     assert {bug.text: (bug.count, bug.first, bug.newest, bug.shallowest) for bug in found.bugs} == {

@@ -25,7 +25,7 @@ fn crash(id: u64) -> (String, String) {
     let (random, bug) = (mix(id), mix(!id) % BUGS * (mix(id ^ 1) % 1000) / 1000);
     let name =
         format!("check_{}{}", char::from(b'g' + (bug / 10) as u8), char::from(b'g' + (bug % 10) as u8));
-    let (line, peers) = (random % 900, Vec::from_iter(0..random % 5));
+    let (line, peers) = (bug * 9, Vec::from_iter(0..random % 5));
     let body = match bug % 3 {
         0 => format!(
             "thread 'sim' panicked at src/raft.rs:{line}:9:\n{name} failed at {random:#x} on {peers:?}"

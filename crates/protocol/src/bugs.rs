@@ -83,6 +83,9 @@ pub struct Bug {
     /// Why it may have returned, although it is `ongoing`. A status ends that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub doubt: Option<String>,
+    /// The bug on other lines that it is taken for, since that has no crash in this tree. It has that bug's age or marks.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub moved_from: Option<Signature>,
 }
 
 impl Bug {

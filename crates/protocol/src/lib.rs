@@ -55,5 +55,5 @@ pub use reports::{SearchPage, StoreCost, TreeDescription, TreeStatus};
 pub use retention::{Keep, Policy, PruneRequest, PruneResult, PruneStatus, TreeState};
 pub use rules::{copies_target, copies_tree, parse_id, validate_node, validate_tree_name};
 pub use scope::Trees;
-pub use signature::{Naming, Rule, Rules, Signature, Steps};
+pub use signature::{Naming, Rule, Rules, Signature, Steps, lines};
 pub use surveys::{Counts, ExportPlan, Fork, Group, Outcomes, TurningPoint};

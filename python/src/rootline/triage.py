@@ -37,6 +37,8 @@ class Bug:
     returned: bool
     #: Why it may have returned, although it is ongoing. It then counts in `new_bugs`.
     doubt: str | None = None
+    #: The signature of the bug on other lines that it is taken for, since an edit seems to have moved that.
+    moved_from: str | None = None
 
 
 @dataclass(frozen=True)

@@ -64,8 +64,13 @@ pub async fn run(client: Client, args: Args) -> Result<()> {
         let kinds = Vec::from_iter(&bugs.removed_kinds);
         note(format!("warning: the kinds {kinds:?} are left out, since a pruning has not kept their bugs"));
     }
-    for Bug { signature, doubt, .. } in &bugs.bugs {
+    for Bug { signature, doubt, moved_from, .. } in &bugs.bugs {
         doubt.iter().for_each(|doubt| note(format!("warning: {signature} counts as new, since {doubt}")));
+        if let Some(former) = moved_from {
+            note(format!(
+                "{signature} is taken for the bug {former}, which an edit seems to have moved to other lines"
+            ));
+        }
     }
     let printed = if args.format == ReportFormat::Json { print_json(&bugs) } else { print_bugs(&bugs) };
     // Before the error of a closed pipe, which would end the command with 0.

@@ -1,14 +1,24 @@
 //! Cuts a long body to about so many bytes. Both ends stay, since some formats have their message first, and others last.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use serde_json::Value;
 use serde_json::value::RawValue;
 
+/// Of a longer body, the readers get only so much.
+pub const READ_BYTES: usize = 64 << 10;
 /// Of a long list or object.
 const END_ITEMS: usize = 64;
 /// A list or an object that gets less room than this is left out.
 const LEAST_BYTES: usize = 256;
+
+pub fn to(body: &[u8], bytes: usize) -> Cow<'_, str> {
+    match body.len() <= bytes {
+        true => String::from_utf8_lossy(body),
+        false => json(body, bytes).unwrap_or_else(|| text(body, bytes)).into(),
+    }
+}
 
 /// Without the two lines that are cut, where there are others.
 pub fn text(body: &[u8], bytes: usize) -> String {
@@ -18,7 +28,7 @@ pub fn text(body: &[u8], bytes: usize) -> String {
 }
 
 /// It stays JSON, and keeps its short fields whole. `None` if it is neither an object nor a list.
-pub fn json(body: &[u8], bytes: usize) -> Option<String> {
+fn json(body: &[u8], bytes: usize) -> Option<String> {
     let short = value(serde_json::from_slice(body).ok()?, bytes)?;
     (!short.is_string()).then(|| short.to_string())
 }

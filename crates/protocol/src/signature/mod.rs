@@ -5,13 +5,14 @@
 //! ```
 //!
 //! Users keep signatures in marks and tickets. So a change to a released step needs a new [`Steps`], and the old ones stay.
-//! The latest are those of format 10 with a `revision`.
+//! Those of format 11 are format 10's with a `revision`, and the `latest` wrap both.
 
 mod abridge;
 mod closing;
 mod json;
 mod json_items;
 mod json_lines;
+mod latest;
 mod lists;
 mod log;
 mod mask;
@@ -31,6 +32,7 @@ mod v1;
 use std::fmt;
 use std::str::FromStr;
 
+pub use latest::lines;
 pub use rules::{Naming, Rule, Rules, Steps};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;

@@ -48,7 +48,7 @@ pub fn of_docker(file: &str) -> Option<String> {
 }
 
 /// Any number matches any other, however it is padded. An empty line may have lost the prefix's last spaces.
-fn after<'a>(mut prefix: &str, mut line: &'a str) -> Option<&'a str> {
+pub fn after<'a>(mut prefix: &str, mut line: &'a str) -> Option<&'a str> {
     let is_digit = |letter: char| letter.is_ascii_digit();
     while let Some(first) = prefix.chars().next() {
         let (number, other) = (prefix.trim_start_matches(' '), line.trim_start_matches(' '));

@@ -12,29 +12,34 @@ use super::message::distinct;
 use super::pattern;
 
 pub const PREFIX: &str = "property=";
-const ASSERTION: &str = "antithesis_assert";
-const NAMES: [&str; 3] = ["property", "property_name", "property_id"];
+pub const ASSERTION: &str = "antithesis_assert";
+pub const NAMES: [&str; 3] = ["property", "property_name", "property_id"];
 
 /// Of one report, or of the failed assertions in a log. The `failure` is what the other steps find in the body.
 pub fn summary(body: &str, failure: &str) -> Option<String> {
-    let text = |name: &str| format!("{PREFIX}{}", name.trim().replace(char::is_control, " "));
     if let Ok(report) = serde_json::from_str(body) {
-        return name_in(&report).map(text);
+        return name_in(&report).map(text_of);
     }
     // A program goes on after a failed assertion, so that must not hide a crash.
     if !failure.contains(ASSERTION) && !failure.contains("assert_type") {
         return None;
     }
-    let of_line = |line: &str| {
-        let starts = [line.find("{\""), line[..line.find(ASSERTION)?].rfind('{')];
-        let report: Value =
-            starts.into_iter().flatten().find_map(|start| serde_json::from_str(&line[start..]).ok())?;
-        name_in(&report).filter(|_| has_failed(&report[ASSERTION])).map(text)
-    };
-    distinct(body.lines().filter(|line| line.contains(ASSERTION)).filter_map(of_line), "; ")
+    distinct(body.lines().filter_map(failed_in), "; ")
 }
 
-fn name_in(report: &Value) -> Option<&str> {
+pub fn text_of(name: &str) -> String {
+    format!("{PREFIX}{}", name.trim().replace(char::is_control, " "))
+}
+
+/// The text of the line's assertion, if that has failed.
+pub fn failed_in(line: &str) -> Option<String> {
+    let starts = [line.find("{\""), line[..line.find(ASSERTION)?].rfind('{')];
+    let report: Value =
+        starts.into_iter().flatten().find_map(|start| serde_json::from_str(&line[start..]).ok())?;
+    name_in(&report).filter(|_| has_failed(&report[ASSERTION])).map(text_of)
+}
+
+pub fn name_in(report: &Value) -> Option<&str> {
     let report = report.get(ASSERTION).unwrap_or(report);
     let fields = match report.get("assert_type") {
         Some(_) => &["id", "message"][..],

@@ -1,4 +1,4 @@
-//! What the latest steps change in the texts of format 10.
+//! What the steps of format 11 change in the texts of format 10.
 //!
 //! A crash is read anew only if its old text has a certain look, and its new text has that too. So any other text is
 //! known to stand for the same crashes under both steps, even where a pruning has left nothing but the text.
@@ -7,7 +7,7 @@ use std::borrow::Cow;
 
 use regex::Captures;
 
-use super::{pattern, property};
+use super::{json, pattern, property, report};
 
 /// Takes the place of `/usr/include/` before a library's header, so that its frames count.
 pub const INSTALLED_HEADERS: &str = "/usr/include+/";
@@ -18,14 +18,22 @@ pub fn may_change(text: &str) -> bool {
     is_of_a_property(text) || is_native(text)
 }
 
-/// `read` has the steps of format 10, and `finish` makes a text of what they give.
-pub fn text(body: &str, read: impl Fn(&str) -> String, finish: impl Fn(String) -> String) -> String {
+/// Masked. These are the steps of format 10.
+pub fn read(body: &str) -> String {
+    json::summary(body).unwrap_or_else(|| report::summary(body))
+}
+
+/// The same, but the frames in a library's headers count.
+pub fn with_headers(body: &str) -> String {
+    read(&with_installed_headers(body)).replace(INSTALLED_HEADERS, HEADERS)
+}
+
+/// `finish` makes a text of what the steps give.
+pub fn text(body: &str, finish: impl Fn(String) -> String) -> String {
     let failure = read(body);
     let old = finish(failure.clone());
     let new = match is_of_a_property(&old).then(|| property::summary(body, &failure)).flatten() {
-        None if body.contains(HEADERS) && is_native(&old) => {
-            Some(read(&with_installed_headers(body)).replace(INSTALLED_HEADERS, HEADERS))
-        }
+        None if body.contains(HEADERS) && is_native(&old) => Some(with_headers(body)),
         named => named,
     };
     new.map(finish).filter(|new| may_change(new)).unwrap_or(old)
@@ -45,11 +53,15 @@ fn is_native(text: &str) -> bool {
 }
 
 fn with_installed_headers(body: &str) -> Cow<'_, str> {
+    pattern!(r"/usr/include/([A-Za-z0-9_+./-]*)").replace_all(body, |found: &Captures| {
+        [if is_a_header_of_the_system(&found[0]) { HEADERS } else { INSTALLED_HEADERS }, &found[1]].concat()
+    })
+}
+
+pub fn is_a_header_of_the_system(path: &str) -> bool {
     let of_the_system = pattern!(
-        r"^([a-z0-9_]+-linux-[a-z]+/)?((c\+\+|bits|sys|asm|asm-generic|linux|gnu|fortify)/|"
+        r"^/usr/include/([a-z0-9_]+-linux-[a-z]+/)?((c\+\+|bits|sys|asm|asm-generic|linux|gnu|fortify)/|"
         r"(std(lib|io)|strings?|unistd|w?ctype|wchar|math|inttypes|pthread|fcntl|assert|signal|time|arg[pz])\.h$)"
     );
-    pattern!(r"/usr/include/([A-Za-z0-9_+./-]*)").replace_all(body, |found: &Captures| {
-        [if of_the_system.is_match(&found[1]) { HEADERS } else { INSTALLED_HEADERS }, &found[1]].concat()
-    })
+    of_the_system.is_match(path)
 }

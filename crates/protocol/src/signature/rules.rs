@@ -1,6 +1,7 @@
 //! What users add to the built-in steps, and the function that runs them all.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use regex::Regex;
@@ -8,13 +9,14 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::mask::{MASK, mask};
-use super::{Signature, abridge, json, pattern, property, report, revision, v1};
+use super::message::distinct;
+use super::{Signature, abridge, latest, pattern, revision, v1};
 use crate::error::bad_request;
 use crate::rules::at_most;
 use crate::{Pattern, Result, limits};
 
-/// Of a longer body, only so much is read.
-const BODY_BYTES: usize = 64 << 10;
+/// Of a longer body, only so much is looked at. Envelopes and the threads that have not crashed may be most of that.
+const BODY_BYTES: usize = 4 * abridge::READ_BYTES;
 const TEXT_BYTES: usize = 1024;
 
 /// Each has a regular expression, which is sought in the whole body.
@@ -23,9 +25,9 @@ const TEXT_BYTES: usize = 1024;
 pub enum Rule {
     /// What it matches varies within a bug, and is masked as numbers are.
     Mask(String),
-    /// What it first matches tells bugs apart, and is added to the text as it is.
+    /// What it matches tells bugs apart, and is added to the text as it is.
     Keep(String),
-    /// What it first matches is all that matters, and takes the place of the body.
+    /// What it matches is all that matters, and takes the place of the body.
     Only(String),
 }
 
@@ -39,13 +41,15 @@ pub enum Steps {
     Format10 = 3,
     Format10Revised = 4,
     Format10Released = 5,
+    Format11 = 6,
     #[default]
-    Latest = 6,
+    Latest = 7,
 }
 
 impl Steps {
-    pub const ALL: [Steps; 6] = [
+    pub const ALL: [Steps; 7] = [
         Steps::Latest,
+        Steps::Format11,
         Steps::Format10Released,
         Steps::Format10Revised,
         Steps::Format10,
@@ -55,12 +59,8 @@ impl Steps {
 
     /// Whether both give this text to the same crashes, whatever those are.
     pub fn agrees_on(self, text: &str, other: Steps) -> bool {
-        self == other || self.min(other) >= Steps::Format10 && !revision::may_change(text)
-    }
-
-    /// Whether the latest steps give this text to crashes that these may have kept apart by their details.
-    pub fn may_have_split(self, text: &str) -> bool {
-        self != Steps::Latest && text.starts_with(property::PREFIX)
+        let are_alike = [self, other].iter().all(|steps| (Steps::Format10..=Steps::Format11).contains(steps));
+        self == other || are_alike && !revision::may_change(text)
     }
 }
 
@@ -138,30 +138,35 @@ impl Rules {
 
     /// One line that says what went wrong, with `N` for each number, address, id or time, and `…` for a list.
     pub fn text(&self, body: &[u8]) -> String {
-        let (body, kept) = self.applied_to(body);
-        let read = |body: &str| json::summary(body).unwrap_or_else(|| report::summary(body));
+        let (parts, kept) = self.applied_to(body);
         let finish = |text: String| shortened(text.replace(MASK, "N"));
+        let body = &*parts[0];
         let text = match self.naming().steps {
-            Steps::Format8 => return [clipped(&v1::text(&body).replace(MASK, "N")), clipped(&kept)].concat(),
-            Steps::Format9 => finish(mask(&read(&body).replace(MASK, "0"))),
-            Steps::Format10 | Steps::Format10Revised | Steps::Format10Released => finish(read(&body)),
-            Steps::Latest => revision::text(&body, read, finish),
+            Steps::Format8 => return [clipped(&v1::text(body).replace(MASK, "N")), clipped(&kept)].concat(),
+            Steps::Format9 => finish(mask(&revision::read(body).replace(MASK, "0"))),
+            Steps::Format10 | Steps::Format10Revised | Steps::Format10Released => {
+                finish(revision::read(body))
+            }
+            Steps::Format11 => revision::text(body, finish),
+            Steps::Latest => {
+                finish(distinct(parts.iter().map(|part| latest::text(part)), "; ").unwrap_or_default())
+            }
         };
         text + &shortened(kept)
     }
 
-    /// What the built-in steps get of the body, and what is added to their text.
-    pub fn applied_to<'a>(&self, body: &'a [u8]) -> (Cow<'a, str>, String) {
+    /// The parts of the body that the built-in steps get, and what is added to their text.
+    pub fn applied_to<'a>(&self, body: &'a [u8]) -> (Vec<Cow<'a, str>>, String) {
         // A digit, since the body may be JSON and must stay so.
-        apply(self.in_order(), readable(body, self.naming().steps), "0")
+        self.apply(self.in_order(), readable(body, self.naming().steps), "0")
     }
 
     /// For a crash whose body is gone: applies those rules to its text that the text was not `made_by`.
     pub fn regroup(&self, text: &str, made_by: &[Rule]) -> String {
         let later = || self.in_order().filter(|(rule, _)| !made_by.contains(rule));
         let (of_body, kept_before) = text.split_at(self.start_of_kept(text, made_by));
-        let kept = apply(later(), text.into(), "N").1;
-        apply(later(), of_body.into(), "N").0.into_owned() + kept_before + &kept
+        let kept = self.apply(later(), text.into(), "N").1;
+        self.apply(later(), of_body.into(), "N").0.join("; ") + kept_before + &kept
     }
 
     /// Where that begins which these rules had added to the text when it was `made_by` them.
@@ -169,10 +174,12 @@ impl Rules {
         let keeps =
             self.in_order().filter(|(rule, _)| matches!(rule, Rule::Keep(_)) && made_by.contains(rule));
         Vec::from_iter(keeps).into_iter().rfold(text.len(), |end, (_, regex)| {
-            let Some(open) = text[..end].strip_suffix(']') else { return end };
             let is_match = |kept: &str| regex.find(kept).is_some_and(|found| found.len() == kept.len());
-            let found = open.rmatch_indices(" [").find(|(at, sign)| is_match(&open[at + sign.len()..]));
-            found.map_or(end, |(at, _)| at)
+            let start_of_last = |&end: &usize| {
+                let open = text[..end].strip_suffix(']')?;
+                Some(open.rmatch_indices(" [").find(|(at, sign)| is_match(&open[at + sign.len()..]))?.0)
+            };
+            std::iter::successors(Some(end), start_of_last).last().unwrap_or(end)
         })
     }
 
@@ -184,31 +191,39 @@ impl Rules {
         }
         rules.into_iter()
     }
-}
 
-/// Gives what is left of the body, and what is to be kept beside its text.
-fn apply<'a, 'r>(
-    rules: impl Iterator<Item = (&'r Rule, &'r Regex)>,
-    mut body: Cow<'a, str>,
-    masked: &str,
-) -> (Cow<'a, str>, String) {
-    let mut kept = String::new();
-    for (rule, regex) in rules {
-        let Some(found) = regex.find(&body) else { continue };
-        match rule {
-            Rule::Mask(_) => body = regex.replace_all(&body, masked).into_owned().into(),
-            Rule::Keep(_) => kept.extend([" [", clipped(found.as_str()), "]"]),
-            Rule::Only(_) => body = found.as_str().to_owned().into(),
+    /// Gives the parts that are left of the body, and what is to be kept beside their text.
+    fn apply<'a, 'r>(
+        &self,
+        rules: impl Iterator<Item = (&'r Rule, &'r Regex)>,
+        body: Cow<'a, str>,
+        masked: &str,
+    ) -> (Vec<Cow<'a, str>>, String) {
+        let (mut parts, mut kept) = (vec![body], String::new());
+        let most = if self.naming().steps == Steps::Latest { usize::MAX } else { 1 };
+        for (rule, regex) in rules {
+            // How often something matches, and in which order, is chance.
+            let found = parts.iter().flat_map(|part| regex.find_iter(part)).take(most);
+            let found = BTreeSet::from_iter(found.map(|found| found.as_str()));
+            match rule {
+                _ if found.is_empty() => {}
+                Rule::Mask(_) => {
+                    parts =
+                        parts.iter().map(|part| regex.replace_all(part, masked).into_owned().into()).collect()
+                }
+                Rule::Keep(_) => kept.extend(found.into_iter().flat_map(|found| [" [", clipped(found), "]"])),
+                Rule::Only(_) => parts = found.into_iter().map(|found| found.to_owned().into()).collect(),
+            }
         }
+        (parts, kept)
     }
-    (body, kept)
 }
 
 fn readable(body: &[u8], steps: Steps) -> Cow<'_, str> {
     let text = match steps {
-        _ if body.len() <= BODY_BYTES => String::from_utf8_lossy(body),
-        Steps::Format8 => abridge::text(body, BODY_BYTES).into(),
-        _ => abridge::json(body, BODY_BYTES).unwrap_or_else(|| abridge::text(body, BODY_BYTES)).into(),
+        Steps::Latest => abridge::to(body, BODY_BYTES),
+        Steps::Format8 if body.len() > abridge::READ_BYTES => abridge::text(body, abridge::READ_BYTES).into(),
+        _ => abridge::to(body, abridge::READ_BYTES),
     };
     if !text.contains('\x1b') {
         return text;

@@ -3,6 +3,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use serde_json::json;
 
 use super::*;
 
@@ -25,6 +26,10 @@ fn bugs() -> impl Iterator<Item = (&'static str, &'static str)> {
     forms(REPORTS).map(|(texts, form)| (texts.split(WAS).next().unwrap(), form))
 }
 
+fn of_format_11() -> Rules {
+    Rules::of(Naming { steps: Steps::Format11, rules: Vec::new() }).unwrap()
+}
+
 /// Puts random values in the place of each `«name»`, and picks one of each `«a¦b»`.
 fn fill(form: &str, random: &mut StdRng) -> String {
     let mut report = String::new();
@@ -35,7 +40,7 @@ fn fill(form: &str, random: &mut StdRng) -> String {
         let hex = "0123456789abcdef";
         report += &match part {
             _ if at % 2 == 0 => part.to_owned(),
-            "hex4" => of(hex, 4).replace("dead", "0"),
+            "hex4" => of(hex, 4).replace("dead", "0").replace("fade", "0"),
             "hex" => of(hex, 8),
             "address" => format!("0x{}", of(hex, 12)),
             "uuid" => [8, 4, 4, 4, 12].map(|length| of(hex, length)).join("-"),
@@ -66,8 +71,8 @@ fn fill(form: &str, random: &mut StdRng) -> String {
 }
 
 #[test]
-fn all_reports_of_a_bug_have_its_text() {
-    let (rules, mut random, mut wrong) = (Rules::default(), StdRng::seed_from_u64(1), BTreeMap::new());
+fn the_steps_of_format_11_give_the_texts_that_it_stored() {
+    let (rules, mut random, mut wrong) = (of_format_11(), StdRng::seed_from_u64(1), BTreeMap::new());
     for (expected, form) in bugs() {
         for report in (0..500).map(|_| fill(form, &mut random)) {
             for report in [report.replace('\n', "\r\n"), format!("\x1b[1;31m{report}\x1b[0m\n"), report] {
@@ -82,10 +87,28 @@ fn all_reports_of_a_bug_have_its_text() {
     assert_eq!(BTreeSet::from_iter(bugs().map(|(text, _)| Signature::of(text))).len(), bugs().count());
 }
 
-/// Each file in `pairs` says what once went wrong. Each of its pairs has two reports of one bug, and one of another.
+/// With the same lines of source each time.
+fn unedited(form: &str) -> String {
+    pattern!(r#"(:|line |line": )«n»|(\+0x)«hex4»"#).replace_all(form, "${1}${2}7").into_owned()
+}
+
 #[test]
-fn a_bug_is_neither_split_nor_merged_with_another() {
-    let (rules, mut wrong) = (Rules::default(), Vec::new());
+fn all_reports_of_a_bug_have_one_text_of_their_own() {
+    let (rules, mut random, mut wrong) = (Rules::default(), StdRng::seed_from_u64(1), Vec::new());
+    let mut seen = BTreeSet::new();
+    for (name, form) in bugs() {
+        let form = unedited(form);
+        let texts = BTreeSet::from_iter((0..300).map(|_| rules.text(fill(&form, &mut random).as_bytes())));
+        if texts.len() > 1 || !texts.iter().all(|text| seen.insert(text.clone())) {
+            wrong.push(format!("{name}: {:#?}", Vec::from_iter(texts.iter().take(3))));
+        }
+    }
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+}
+
+/// Each file in `pairs` says what once went wrong. Each of its pairs has two reports of one bug, and one of another.
+fn pairs() -> Vec<(String, [String; 3])> {
+    let mut all = Vec::new();
     for file in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/src/signature/pairs")).unwrap() {
         let path = file.unwrap().path();
         let content = std::fs::read_to_string(&path).unwrap();
@@ -95,10 +118,76 @@ fn a_bug_is_neither_split_nor_merged_with_another() {
             let (name, rest) = pair.split_once("\n>>> a bug\n").unwrap();
             let (first, rest) = rest.split_once("\n>>> the same bug\n").unwrap();
             let (same, other) = rest.split_once("\n>>> another bug\n").unwrap();
-            let texts = [first, same, other].map(|report| rules.text(report.as_bytes()));
-            if texts[0] != texts[1] || texts[0] == texts[2] {
-                wrong.push(format!("{path:?}, {name}: {texts:#?}"));
-            }
+            all.push((
+                format!("{:?}, {name}", path.file_stem().unwrap()),
+                [first, same, other].map(str::to_owned),
+            ));
+        }
+    }
+    all.sort();
+    all
+}
+
+#[test]
+fn a_bug_is_neither_split_nor_merged_with_another() {
+    let wrong = Vec::from_iter(pairs().into_iter().filter_map(|(name, reports)| {
+        let texts = reports.map(|report| Rules::default().text(report.as_bytes()));
+        (texts[0] != texts[1] || texts[0] == texts[2]).then(|| format!("{name}: {texts:#?}"))
+    }));
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+}
+
+type Envelope = fn(&str) -> String;
+
+fn each_line(log: &str, wrap: impl Fn(usize, &str) -> String) -> String {
+    log.lines().enumerate().map(|(at, line)| wrap(at, line) + "\n").collect()
+}
+
+const ENVELOPES: [(&str, Envelope); 14] = [
+    ("colours", |log| each_line(log, |_, line| format!("\x1b[1;31m{line}\x1b[0m\x1b[K"))),
+    ("a terminal's line ends", |log| each_line(log, |_, line| format!("{line}\r"))),
+    ("an indent", |log| each_line(log, |_, line| format!("    {line}"))),
+    ("Compose", |log| each_line(log, |_, line| format!("sim-3  | {line}"))),
+    ("kubectl", |log| each_line(log, |_, line| format!("[pod/sim-x7k2/worker] {line}"))),
+    ("a time", |log| each_line(log, |at, line| format!("2027-01-08T02:14:07.{at}Z {line}"))),
+    ("containerd", |log| {
+        each_line(log, |at, line| format!("2027-01-08T02:14:07.{at}+01:00 stderr F {line}"))
+    }),
+    ("the system's log", |log| each_line(log, |_, line| format!("Jan  8 02:14:07 runner sim[41]: {line}"))),
+    ("an uptime", |log| each_line(log, |at, line| format!("[{at:5}.000042] {line}"))),
+    ("Docker's file", |log| {
+        each_line(log, |_, line| {
+            json!({"log": format!("{line}\n"), "stream": "stderr", "time": "2027-01-08T02:14:07Z"})
+                .to_string()
+        })
+    }),
+    ("JSON Lines", |log| {
+        each_line(log, |at, line| json!({"ts": at, "host": "alder", "message": line}).to_string()) + "\n"
+    }),
+    ("journald", |log| {
+        each_line(log, |_, line| json!({"MESSAGE": line, "PRIORITY": "6", "_COMM": "sim"}).to_string())
+    }),
+    ("a field", |log| json!({"seed": 7, "output": log}).to_string()),
+    ("a field on many lines", |log| format!("{:#}", json!({"run_id": "k3", "stderr": log}))),
+];
+
+#[test]
+fn no_envelope_and_no_pair_of_them_changes_a_text() {
+    let (rules, mut random, mut wrong) = (Rules::default(), StdRng::seed_from_u64(4), Vec::new());
+    let filled = bugs().map(|(name, form)| (name.to_owned(), fill(form, &mut random)));
+    for (name, report) in pairs().into_iter().map(|(name, [first, ..])| (name, first)).chain(filled) {
+        let text = rules.text(report.as_bytes());
+        let once = ENVELOPES.map(|(envelope, wrap)| (envelope.to_owned(), wrap(&report)));
+        let twice = once.iter().flat_map(|(inner, log)| {
+            ENVELOPES.map(|(outer, wrap)| (format!("{inner} in {outer}"), wrap(log)))
+        });
+        let mut texts = once
+            .clone()
+            .into_iter()
+            .chain(twice)
+            .map(|(envelopes, log)| (envelopes, rules.text(log.as_bytes())));
+        if let Some((envelopes, other)) = texts.find(|(_, other)| *other != text) {
+            wrong.push(format!("{name}, in {envelopes}:\n  {text}\n  {other}"));
         }
     }
     assert!(wrong.is_empty(), "{}", wrong.join("\n"));
@@ -118,7 +207,7 @@ fn the_steps_of_format_8_give_the_texts_that_it_stored() {
 #[test]
 fn the_steps_of_format_10_give_the_texts_that_it_stored_and_say_which_have_changed() {
     let old = Rules::of(Naming { steps: Steps::Format10Released, rules: Vec::new() }).unwrap();
-    let (latest, mut random) = (Rules::default(), StdRng::seed_from_u64(1));
+    let (latest, mut random) = (of_format_11(), StdRng::seed_from_u64(1));
     for (texts, form) in forms(include_str!("reports/revised.txt")) {
         if let Some((_, was)) = texts.split_once(WAS) {
             assert_eq!(old.text(fill(form, &mut random).as_bytes()), was);
@@ -138,8 +227,8 @@ fn the_steps_of_format_10_give_the_texts_that_it_stored_and_say_which_have_chang
 }
 
 #[test]
-fn a_logs_prefix_changes_no_text_of_a_trace() {
-    let (rules, mut random) = (Rules::default(), StdRng::seed_from_u64(3));
+fn a_logs_prefix_changes_no_text_of_a_trace_under_format_11() {
+    let (rules, mut random) = (of_format_11(), StdRng::seed_from_u64(3));
     let is_trace = |form: &str| {
         ["Traceback", "goroutine", "panicked", "#0 ", "\tat ", "  at ", "Node.js v", "# JRE"]
             .iter()
@@ -190,7 +279,7 @@ fn long_texts_that_differ_anywhere_stay_apart() {
     };
     let texts = [["x", "put"], ["y", "put"], ["x", "get"]].map(text);
     assert_eq!(BTreeSet::from_iter(&texts).len(), 3);
-    assert!(texts[0].ends_with(" in a.B.put") && texts[0].len() <= 1024);
+    assert!(texts[0].ends_with(" in a.B.put at line 1") && texts[0].len() <= 1024);
 }
 
 #[test]
@@ -217,6 +306,37 @@ fn rules_join_and_split_bugs() {
     );
     assert_eq!(text(Rule::Only(r"lost \w+".into()), "alpha: lost quorum, with beta"), "lost quorum");
     assert_eq!(text(Rule::Only("absent".into()), "as it was"), "as it was");
+}
+
+#[test]
+fn a_rule_takes_all_its_matches_in_any_order() {
+    let (keep, only) = (Rule::Keep(r"HTTP \d+".into()), Rule::Only(r"lost \w+".into()));
+    let rules = Rules::new(&[keep.clone(), only.clone()]).unwrap();
+    let text = "lost lease; lost quorum; lost write [HTTP 200] [HTTP 500]";
+    assert_eq!(rules.text(b"HTTP 200, lost write, lost lease, lost quorum, HTTP 500"), text);
+    assert_eq!(rules.text(b"lost quorum, HTTP 500, HTTP 200, lost lease, lost write, lost lease"), text);
+    let later = Rules::new(&[keep.clone(), only.clone(), Rule::Mask("HTTP|write".into())]).unwrap();
+    assert_eq!(later.regroup(text, &[keep.clone(), only.clone()]), text.replace("write", "N"));
+    let old = Rules::of(Naming { steps: Steps::Format11, rules: vec![keep, only] }).unwrap();
+    assert_eq!(old.text(b"HTTP 200, lost write, lost lease, HTTP 500"), "lost write [HTTP 200]");
+}
+
+#[test]
+fn a_bug_has_moved_only_if_no_more_have_come_than_have_gone() {
+    let moves = |before: &[&str], now: &[&str]| {
+        let texts = [before, now]
+            .map(|lines| Vec::from_iter(lines.iter().map(|at| format!("lost at line {at} [x]"))));
+        let [before, now] = texts.each_ref().map(|texts| texts.iter().map(String::as_str).collect());
+        let line = |text: &str| text.split(' ').nth(3).unwrap().to_owned();
+        let sure = lines::moves(&before, &now).into_iter().filter(|moved| moved.is_sure);
+        Vec::from_iter(sure.map(|moved| format!("{}>{}", line(moved.from), line(moved.to)))).join(" ")
+    };
+    assert_eq!(moves(&["40", "45"], &["44", "49"]), "40>44 45>49");
+    assert_eq!(moves(&["40", "90"], &["93"]), "90>93");
+    assert_eq!(moves(&["40:5"], &["41:5"]), "40:5>41:5");
+    for now in [&["40", "43"][..], &["41", "43"], &["212"], &["41:5"]] {
+        assert_eq!(moves(&["40"], now), "", "{now:?}");
+    }
 }
 
 #[test]
@@ -253,15 +373,15 @@ fn the_message_is_found_after_a_very_long_traceback() {
 #[test]
 fn long_json_keeps_its_fields() {
     let log = vec!["INFO step done"; 9000];
-    for log in [serde_json::json!(log), log.join("\n").into()] {
-        let body = serde_json::json!({"context": log, "error": "two leaders", "log": log});
+    for log in [json!(log), log.join("\n").into()] {
+        let body = json!({"context": log, "error": "two leaders", "log": log});
         assert!(Rules::default().text(body.to_string().as_bytes()).contains("error=two leaders"));
     }
 }
 
 #[test]
 fn dockers_file_of_a_log_has_the_logs_text() {
-    let line = |line| format!("{}\n", serde_json::json!({"log": line, "stream": "stderr"}));
+    let line = |line| format!("{}\n", json!({"log": line, "stream": "stderr"}));
     let file = ["panic: lost\n", "\n", "goroutine 1 [running]:\n", "main.vote()\n"].map(line).concat();
     assert_eq!(Rules::default().text(file.as_bytes()), "panic: lost in main.vote");
 }

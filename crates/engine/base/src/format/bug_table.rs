@@ -4,7 +4,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use rootline_protocol::{NodeId, Signature};
+use rootline_protocol::{Naming, NodeId, Signature};
 use serde::{Deserialize, Serialize};
 
 use super::record::Record;
@@ -68,6 +68,9 @@ pub const ANOTHER: Signature = Signature(0);
 /// Its heirs are the pruned bugs whose lost crashes may have other texts by now. A further pruning stores that with the renamings.
 pub const UNSURE: Signature = Signature(1);
 
+/// Under a naming, stands for the crashes whose present text says more than that naming's did.
+pub const FINER: Signature = Signature(2);
+
 /// The crashes of one bug.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Group {
@@ -105,6 +108,15 @@ impl Summary {
                 group.memory_bytes() - before
             }
         }
+    }
+
+    /// Whether that naming may have given the bug's crashes one text with others, which today's keeps apart.
+    pub fn is_finer(&self, bug: Signature, than: &Naming) -> bool {
+        self.renamings.contains(&(under(than.fingerprint(), FINER), bug))
+    }
+
+    pub fn texts(&self) -> BTreeSet<&str> {
+        self.groups.values().map(|bug| &*bug.text).collect()
     }
 
     /// The bugs that hold the crashes which have or had this signature.

@@ -61,7 +61,7 @@ pub struct StoredMark {
     pub fixed_after_ms: u64,
     /// The mark means the crashes that have its signature under one of these.
     pub namings: BTreeSet<u64>,
-    /// Of a fixed bug, if its tree had it.
+    /// Of a bug that is fixed or that an edit may move, if its tree had it.
     pub text: Option<String>,
     /// The signatures of the marks that the bug had inherited. For its crashes, this one takes their place.
     pub replaces: BTreeSet<Signature>,

@@ -129,6 +129,11 @@ fn list(
             link: mark.link,
             returned,
             doubt,
+            moved_from: (baseline
+                .map(|baseline| &baseline.moved)
+                .into_iter()
+                .chain(marks.iter().map(|marks| &marks.moved)))
+            .find_map(|moved| moved.get(&signature).copied()),
         }
     };
     let texts = BTreeMap::from_iter(all.map(|(signature, group)| (*signature, &group.text)));

@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rangemap::RangeSet;
-use rootline_protocol::{EventFilter, Naming, NodeId, RawEvent, Result, Rules, Signature};
+use rootline_protocol::{EventFilter, Naming, NodeId, RawEvent, Result, Rules, Signature, lines};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::base::Runtime;
 use crate::catalog::Tree;
-use crate::format::bug_table::{ANOTHER, under};
+use crate::format::bug_table::{ANOTHER, FINER, under};
 use crate::project::{self, Project};
 
 #[derive(Clone, Default)]
@@ -65,14 +65,14 @@ impl Grouping {
         // Most rules match few crashes, so most namings agree.
         let (mut known, mut former) = (BTreeMap::new(), Vec::new());
         for (&naming, (rules, signatures)) in &self.followed {
-            let sign = || Signature::of(&rules.text_of_crash(crash.kind, crash.body));
-            let own = match rules.naming().agrees_on(text, self.rules.naming()) {
-                true => now,
-                false => {
-                    *known.entry((rules.naming().steps, rules.applied_to(crash.body))).or_insert_with(sign)
-                }
+            let sign = || {
+                let then = rules.text_of_crash(crash.kind, crash.body);
+                (Signature::of(&then), then != text && lines::says_more(text, &then))
             };
+            let (own, is_finer) =
+                *known.entry((rules.naming().steps, rules.applied_to(crash.body))).or_insert_with(sign);
             former.extend((own != now).then_some(under(naming, ANOTHER)));
+            former.extend(is_finer.then_some(under(naming, FINER)));
             if signatures.contains(&own) {
                 former.extend([own, under(naming, own)].into_iter().filter(|&name| name != now));
             }

@@ -8,9 +8,12 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use rootline_macros::boxed;
-use rootline_protocol::{Code, Mark, MarkQuery, Naming, Result, Rule, Signature, Status, Steps, Trees};
+use rootline_protocol::{
+    Code, Mark, MarkQuery, Naming, Result, Rule, Signature, Status, Steps, Trees, lines,
+};
 
 use super::bugs::Comparison;
+use super::moves::{may_have_moved, moved_heirs};
 use super::old_marks::{heirs_by_time, is_old, is_unexplained, lacks_a_keep_rule, may_have_lost_its_rules};
 use super::regrouping::is_part_of;
 use super::verdict::{Inherited, has_returned};
@@ -29,6 +32,8 @@ pub struct Marks {
     pub by_bug: BTreeMap<Signature, Vec<Inherited>>,
     /// The `fixed` ones whose bug is unknown.
     pub unfollowed: Vec<StoredMark>,
+    /// For a bug that has its marks since an edit has moved it, its signature before.
+    pub moved: BTreeMap<Signature, Signature>,
 }
 
 impl Marks {
@@ -56,8 +61,16 @@ impl Triage {
         let earlier = project.marks_for(readable).filter(|mark| mark.signature == signature).collect_vec();
         let is_fixed = query.status == Status::Fixed;
         let (summary, namings) = self.meaning_of(&tree, &project, signature, query).await?;
-        let inherited =
-            project.marks_for(readable).filter(|mark| heirs_in(&summary, mark).contains(&signature));
+        let texts = summary.texts();
+        let inherited = project.marks_for(readable).filter(|mark| {
+            heirs_in(&summary, mark).contains(&signature)
+                || may_have_moved(mark, &texts)
+                    && moved_heirs(mark, &[mark.signature].into(), &project, None, &texts)
+                        .contains_key(&signature)
+        });
+        let text = summary.groups.get(&signature).map(|bug| &bug.text);
+        let text =
+            text.or(earlier.iter().find_map(|mark| mark.text.as_ref().filter(|text| lines::has_lines(text))));
         let replaces =
             inherited.map(|mark| mark.signature).chain(earlier.iter().flat_map(|mark| mark.replaces.clone()));
         let replaces = replaces.filter(|&other| other != signature).collect();
@@ -70,7 +83,7 @@ impl Triage {
             marked_ms: runtime.unix_ms(),
             fixed_after_ms: 0,
             namings: namings.iter().map(|naming| naming.fingerprint()).collect(),
-            text: summary.groups.get(&signature).filter(|_| is_fixed).map(|bug| bug.text.clone()),
+            text: text.filter(|text| is_fixed || lines::has_lines(text)).cloned(),
             replaces,
             order: earlier.last().map_or(0, |last| last.order + 1).max(runtime.unix_ms()),
         };
@@ -178,24 +191,27 @@ impl Triage {
         compared: &Comparison,
     ) -> Result<Marks> {
         let (mut by_bug, mut marked_trees) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
-        let (mut unfollowed, baseline) = (Vec::new(), compared.baseline());
+        let (mut unfollowed, mut moved, texts) =
+            (Vec::new(), BTreeMap::new(), compared.found.summary.texts());
         for mark in project.marks_for(readable).collect_vec() {
             let mut heirs = BTreeSet::from_iter(
                 compared.both().flat_map(|found| heirs_in(&found.summary, mark)).chain([mark.signature]),
             );
-            let may_be_split =
-                mark.status == Status::Known && (heirs.len() > 1 || may_mean_another_bug(mark, compared));
             let namings =
                 mark.namings.iter().filter_map(|naming| project.namings.get(naming)).cloned().collect_vec();
+            // Later steps may have joined the marked crashes with others, or have left their signature to others.
+            let is_of_earlier_steps = namings.iter().all(|then| then.steps != Steps::Latest);
+            let may_be_split = mark.status == Status::Known
+                && (heirs.len() > 1 || is_of_earlier_steps || may_mean_another_bug(mark, compared));
             let may_be_lost = is_old(&namings) && may_have_lost_its_rules(mark, project);
-            let needs_tree = may_be_split
-                || may_be_joined(mark, &compared.grouping)
-                || may_be_joined_by_steps(&namings, compared);
-            if needs_tree || may_be_lost {
+            let may_have_moved = may_have_moved(mark, &texts);
+            let needs_tree = may_be_split || may_be_joined(mark, &compared.grouping);
+            if needs_tree || may_be_lost || is_of_earlier_steps || may_have_moved {
                 if !marked_trees.contains_key(&mark.tree) {
                     match self.summary_of(catalog, &mark.tree, &compared.grouping).await {
-                        // The rules of an old mark are only guessed, which is no reason to stop other trees' gates.
-                        Err(error) if error.code == Code::Corrupt && may_be_lost => {}
+                        // An upgrade or an edit is no reason for one damaged tree to stop other trees' gates.
+                        Err(error) if error.code == Code::Corrupt && (is_of_earlier_steps || !needs_tree) => {
+                        }
                         summary => _ = marked_trees.insert(&mark.tree, summary?),
                     }
                 }
@@ -203,6 +219,7 @@ impl Triage {
                     marked_trees.get(&mark.tree).into_iter().flat_map(|marked| heirs_in(marked, mark)),
                 );
             }
+            let marked = marked_trees.get(&mark.tree);
             if mark.status == Status::Fixed {
                 heirs.extend(heirs_by_text(mark, compared));
             } else if may_be_split {
@@ -211,21 +228,17 @@ impl Triage {
                     .earlier
                     .iter()
                     .map(|earlier| earlier.remaining.as_ref().unwrap_or(&earlier.summary));
-                let mut seen = [heirs_when_marked(&marked_trees[&mark.tree], mark)]
-                    .into_iter()
-                    .chain(earlier.map(|summary| heirs_in(summary, mark)));
-                match (seen.find(|heirs| !heirs.is_empty()), &baseline) {
-                    (Some(seen), _) => heirs = seen,
-                    (None, None) => {}
-                    // A baseline that cannot show a part's age is not to pass for one that has had it.
-                    (None, Some(baseline)) => heirs.retain(|&heir| {
-                        heir == mark.signature
-                            || baseline.trend(heir).is_some()
-                            || !may_be_a_part(heir, &namings, compared)
-                    }),
-                }
+                let when_marked = marked.map(|marked| heirs_when_marked(marked, mark));
+                let mut seen = when_marked.into_iter().chain(earlier.map(|summary| heirs_in(summary, mark)));
+                heirs = seen
+                    .find(|heirs| !heirs.is_empty())
+                    .unwrap_or_else(|| only_renamed(mark, &namings, compared));
             }
-            let marked = marked_trees.get(&mark.tree);
+            if may_have_moved || marked.is_some_and(|marked| !heirs.is_disjoint(&heirs_in(marked, mark))) {
+                let moves = moved_heirs(mark, &heirs, project, marked, &texts);
+                heirs.extend(moves.keys());
+                moved.extend(moves);
+            }
             let summaries = compared.both().map(|found| &found.summary).chain(marked);
             let mut in_doubt = heirs_in_doubt(mark, &namings, summaries);
             let timely =
@@ -254,7 +267,7 @@ impl Triage {
                 marks.retain(|other| !other.is_guess);
             }
         }
-        Ok(Marks { by_bug, unfollowed })
+        Ok(Marks { by_bug, unfollowed, moved })
     }
 
     /// Of the crashes that the tree still has, if it exists.
@@ -333,19 +346,17 @@ fn may_be_joined(mark: &StoredMark, grouping: &Grouping) -> bool {
     made_by.any(|(rules, _)| rules.naming().may_be_joined_by(grouping.rules.naming()))
 }
 
-/// So may later steps. No crash of a property need have the details of the marked ones.
-fn may_be_joined_by_steps(namings: &[Naming], compared: &Comparison) -> bool {
-    let mut bugs = compared.found.summary.groups.values();
-    let latest = namings.iter().map(|then| then.steps).max();
-    latest.is_some_and(|steps| steps != Steps::Latest && bugs.any(|bug| steps.may_have_split(&bug.text)))
-}
-
-/// Whether the bug may have only some of the crashes that had one signature under these namings.
-fn may_be_a_part(bug: Signature, namings: &[Naming], compared: &Comparison) -> bool {
-    let now = compared.grouping.rules.naming();
-    compared.found.summary.groups.get(&bug).is_some_and(|Group { text, .. }| {
-        namings.iter().any(|then| now.may_be_joined_by(then) || !now.steps.agrees_on(text, then.steps))
-    })
+/// Where no tree shows which crashes were marked: the bugs that cannot be just a part of those with the mark's signature.
+fn only_renamed(mark: &StoredMark, namings: &[Naming], compared: &Comparison) -> BTreeSet<Signature> {
+    let (found, now) = (&compared.found.summary, compared.grouping.rules.naming());
+    let heirs = heirs_in(found, mark);
+    let is_whole = |heir: &Signature| {
+        !namings.iter().any(|then| {
+            now.may_be_joined_by(then)
+                || then.steps != now.steps && (heirs.len() > 1 || found.is_finer(*heir, then))
+        })
+    };
+    heirs.iter().copied().filter(is_whole).chain([mark.signature]).collect()
 }
 
 /// A later `keep` rule may have renamed the marked crashes, and left their signature to others.

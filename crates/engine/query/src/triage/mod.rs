@@ -17,6 +17,7 @@ mod copies;
 mod grouping;
 mod kept;
 mod marks;
+mod moves;
 mod old_marks;
 mod regrouping;
 mod scan;

@@ -58,7 +58,7 @@ impl Project {
     /// Those by which the tree's bugs may have been listed before.
     pub fn former_namings(&self) -> BTreeSet<Naming> {
         let namings = self.rule_history.iter().flat_map(|(order, rules)| {
-            let steps = [Steps::Latest, Steps::Format10Released]
+            let steps = [Steps::Latest, Steps::Format11, Steps::Format10Released]
                 .into_iter()
                 .chain((*order == 0).then_some(Steps::Format8));
             steps.map(|steps| Naming { steps, rules: rules.clone() })

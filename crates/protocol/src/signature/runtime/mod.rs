@@ -12,7 +12,8 @@ mod ruby;
 mod rust;
 
 pub use exceptions::{has_ended_node, without_thread};
-pub use native::undefined_behaviour;
+pub use native::{function_in as native_name, is_library as is_native_library, undefined_behaviour};
+pub use rust::plain as without_hashes;
 
 use super::pattern;
 
@@ -77,8 +78,9 @@ pub fn begins_trace(line: &str) -> bool {
 
 /// For a function of which only the name is known, and not the language.
 pub fn may_be_own(name: &str) -> bool {
-    !(native::is_library(name)
-        || rust::is_library(name)
-        || go::is_library(name)
-        || exceptions::is_library(name))
+    !native::is_library(name) && !is_managed_library(name)
+}
+
+pub fn is_managed_library(name: &str) -> bool {
+    rust::is_library(name) || go::is_library(name) || exceptions::is_library(name)
 }

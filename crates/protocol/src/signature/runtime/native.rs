@@ -133,7 +133,7 @@ fn own_function(line: &str) -> Option<String> {
     } else if place.contains(".rs:") || rust::plain(call) != call.trim_end() {
         return Some(rust::plain(call)).filter(|name| !rust::is_library(name));
     }
-    let name = lambda_in(call).unwrap_or_else(|| name_in(call));
+    let name = function_in(call);
     // Two files may each have a static function of one name.
     let file = pattern!(r"([^ /]+\.[a-z+]+):([0-9]+)").captures(place).filter(|_| !name.contains("::"));
     (!is_library(&name)).then(|| match file.map(|found| found.extract().1) {
@@ -142,6 +142,10 @@ fn own_function(line: &str) -> Option<String> {
         Some([file, _]) => format!("{name} ({file})"),
         None => name,
     })
+}
+
+pub fn function_in(call: &str) -> String {
+    lambda_in(call).unwrap_or_else(|| name_in(call))
 }
 
 /// A lambda's full name has the function around it, and its number there.

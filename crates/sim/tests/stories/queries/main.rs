@@ -22,6 +22,7 @@ mod marks;
 mod path_costs;
 mod properties;
 mod reads;
+mod renamed_bugs;
 mod repairs;
 mod shortfalls;
 mod spread;

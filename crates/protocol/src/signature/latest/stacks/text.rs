@@ -1,0 +1,170 @@
+//! Adds to the readers' text what it lacks of the stacks.
+
+use std::collections::BTreeSet;
+
+use super::blame::blamed;
+use super::frame::{Frame, name_of_file, sources_in};
+use super::look::Look;
+use super::scan::{Role, Stack};
+use super::{Stacks, is_of_a_debugger, without_thread};
+use crate::signature::latest::lines::{self, Position};
+use crate::signature::mask::{mask, mask_place};
+use crate::signature::message::distinct;
+use crate::signature::pattern;
+use crate::signature::rank::{Rank, rank};
+
+/// Of a stack, a reader names no frame beyond so many.
+const MOST_NAMED: usize = 64;
+
+impl Stacks {
+    /// Masked, as `text` is.
+    pub fn complete(self, text: &str) -> String {
+        let named =
+            named_frames(text, &Vec::from_iter(self.all.iter().filter(|stack| stack.is_for_a_reader())));
+        let cited = self.cited.iter().filter(|frame| text.contains(&name_of_file(&frame.file)));
+        let mut positions =
+            BTreeSet::from_iter(named.iter().copied().chain(cited).filter_map(|frame| frame.position));
+        positions.extend(self.placed.iter().filter_map(|line| position_of_message(line, text)));
+        let (mut places, mut parts) = (Vec::new(), Vec::new());
+        for stack in self.all.iter().filter(|stack| stack.role == Role::Evidence) {
+            let frames = lacking(stack, text, &named);
+            positions.extend(frames.iter().filter_map(|frame| frame.position));
+            let place = Vec::from_iter(frames.iter().map(Frame::place)).join(" under ");
+            match heading_of(stack).filter(|heading| !text.contains(heading)) {
+                Some(heading) if place.is_empty() => parts.push(heading),
+                Some(heading) => parts.push(format!("{heading} in {place}")),
+                None => places.extend((!place.is_empty()).then_some(place)),
+            }
+        }
+        places.extend((places.is_empty() && parts.is_empty()).then(|| self.last_resort(text)).flatten());
+        let mut text = named.iter().fold(text.to_owned(), |text, frame| with_parameters(text, frame));
+        if let Some(places) = distinct(places, " and ") {
+            text = format!("{text} {} {places}", if named.is_empty() { "in" } else { "and" });
+        }
+        text.extend(distinct(parts, "; ").map(|parts| format!("; {parts}")));
+        // The readers know a function without a name by its line.
+        let nameless = pattern!(" of line ([0-9]+)");
+        positions
+            .extend(nameless.captures_iter(&text).filter_map(|found| Some((found[1].parse().ok()?, None))));
+        if stops_anywhere(&text) {
+            positions.clear();
+        }
+        nameless.replace_all(text.trim_start_matches([';', ' ']), "").into_owned()
+            + &lines::suffix(&positions)
+    }
+
+    /// A crash within a library still has a place, and so has one of which only an address is known.
+    fn last_resort(&self, text: &str) -> Option<String> {
+        let mut native = self.all.iter().filter(|stack| stack.look == Look::Native);
+        let innermost = match self.all.is_empty() {
+            true => Frame { address: self.counter, ..Frame::default() },
+            false => native.clone().all(|stack| blamed(stack).is_empty()).then(|| native.next())??.frames[0]
+                .clone(),
+        };
+        Some(innermost.place()).filter(|place| !place.is_empty() && !stops_anywhere(text))
+    }
+}
+
+/// The frames that are to blame, but for those that a reader has `named` or has left out on purpose.
+fn lacking(stack: &Stack, text: &str, named: &[&Frame]) -> Vec<Frame> {
+    if !stack.is_for_a_reader() {
+        return blamed(stack);
+    }
+    let is_explained = !named.is_empty() || text.contains("panicked at ") || text.contains(" of line ");
+    let is_named = |frame: &Frame| named.iter().any(|named| named.name == frame.name);
+    // A sanitizer has only seen the abort that follows another report.
+    let aborts = pattern!("deadly signal|: (ABRT|ILL|TRAP)|target exited");
+    let abort = stack.sanitizer.as_ref().and_then(|sort| aborts.find(sort));
+    let has_asserted = stack.frames.iter().any(|frame| frame.name.contains("__assert_fail"));
+    if abort.is_some_and(|sort| !text.contains(sort.as_str()))
+        || is_explained && (has_asserted || stops_anywhere(text))
+    {
+        return Vec::new();
+    }
+    let mut frames = blamed(stack);
+    if is_explained && stack.look == Look::Managed && !is_of_a_dump(stack) {
+        // It may be of an exception that was handled. A reader knows only some helpers by their names,
+        // and a line that is logged beside a helper names the bug.
+        let is_of_the_crash =
+            |first: &Frame| is_named(first) || first.file.ends_with(".rs") || first.name.contains("::");
+        if !frames.first().is_some_and(|first| first.only_fails() && is_of_the_crash(first))
+            || text.contains("; ")
+        {
+            return Vec::new();
+        }
+    }
+    frames.retain(|frame| !is_named(frame));
+    frames
+}
+
+fn with_parameters(mut text: String, frame: &Frame) -> String {
+    let name = format!(" {}", mask_place(&frame.name));
+    let mut ends = text.rmatch_indices(&name).map(|(at, _)| at + name.len());
+    if let Some(end) = ends.find(|&end| text[end..].chars().next().is_none_or(|next| " ;".contains(next))) {
+        text.insert_str(end, &mask_place(&frame.parameters));
+    }
+    text
+}
+
+/// The frames whose functions the text names. Of several with one name, it is those nearest to the top of their stacks.
+fn named_frames<'a>(text: &str, stacks: &[&'a Stack]) -> Vec<&'a Frame> {
+    fn last_word(name: &str) -> &str {
+        name.rsplit(['.', ':', ' ', '#']).next().unwrap_or(name)
+    }
+    let places =
+        pattern!(r"(?: (?:in|under|and) |stack[a-z_]*=|trace=|frames=)(?:new |<[^;]* as [^ ]*>)?([^ ;,]+)");
+    let names =
+        BTreeSet::from_iter(places.captures_iter(text).map(|found| last_word(found.extract::<1>().1[0])));
+    let mut found = Vec::new();
+    for stack in stacks {
+        let mut depth = if stack.role == Role::Origin { usize::MAX / 2 } else { 0 };
+        for frame in stack.frames.iter().filter(|frame| !frame.name.ends_with("<anonymous>")).take(MOST_NAMED)
+        {
+            let masked = mask_place(&frame.name);
+            found.extend(names.get(last_word(&masked)).map(|&name| (name, depth, frame)));
+            depth += usize::from(!frame.is_standard);
+        }
+    }
+    found.sort_by_key(|&(name, depth, _)| (name, depth));
+    let by_name = found.chunk_by(|a, b| a.0 == b.0);
+    by_name
+        .flat_map(|same| {
+            same.iter().take_while(|(_, depth, _)| *depth == same[0].1).map(|(.., frame)| *frame)
+        })
+        .collect()
+}
+
+/// Of a line that the text has taken its message from. A host's port looks the same, but for its ending.
+fn position_of_message(lines: &str, text: &str) -> Option<Position> {
+    let (line, message) = lines[lines.find("panicked at ").unwrap_or(0)..].split_once('\n')?;
+    let (_, file, position) = sources_in(line).next()?;
+    let endings = pattern!(
+        r"\.(c|cc|cpp|cxx|h|hh|hpp|m|mm|rs|go|py|rb|[cm]?js|ts|java|kt|scala|cs|php|pl|pm|lua|zig|swift|exs?|erl|hs|ml|nim|jl|d|f90)$"
+    );
+    let name = name_of_file(file);
+    let opening = mask(message.split(['{', '[']).next()?);
+    let is_taken = line.starts_with("panicked at ") && text.contains(&format!("{name}: {opening}"))
+        || text.contains(&mask(line));
+    (endings.is_match(file) && is_taken).then_some(position)
+}
+
+/// Where a program runs out of time or of room is chance.
+fn stops_anywhere(text: &str) -> bool {
+    let limits = pattern!(
+        r"(?i-u)stack[ -]?overflow|RecursionError|maximum call stack|SystemStackError|libFuzzer: (timeout|out-of)|test timed out|"
+        r"OutOfMemory|KeyboardInterrupt|SIG(INT|QUIT|ALRM|TERM|XCPU)"
+    );
+    limits.is_match(text)
+}
+
+/// Java lists the threads of a deadlock by their names.
+fn is_of_a_dump(stack: &Stack) -> bool {
+    pattern!(r#"^"[^"]*":$|^java\.lang\.Thread\.State"#).is_match(&stack.heading)
+}
+
+/// Masked. It says which error the frames below it are of.
+fn heading_of(stack: &Stack) -> Option<String> {
+    let heading = without_thread(&stack.heading);
+    let is_telling = stack.is_below_heading && stack.look == Look::Native && stack.sanitizer.is_none();
+    (is_telling && rank(&heading, "") != Rank::Routine && !is_of_a_debugger(&heading)).then(|| mask(&heading))
+}
