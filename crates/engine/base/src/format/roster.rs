@@ -82,7 +82,7 @@ impl StoredRoster {
 
 impl Record for StoredRoster {
     const MAGIC: [u8; 4] = *b"RLRO";
-    const VERSION: u16 = 11;
+    const VERSION: u16 = 12;
 
     fn encode(&self) -> Bytes {
         framed(Self::MAGIC, Self::VERSION, &(self, self.written_ms, &self.placement))

@@ -138,7 +138,11 @@ impl Witness {
     /// Whether the witness or the roster is older than this node knows it. Unlike the other checks, it writes nothing.
     #[boxed]
     pub async fn shows_a_rollback(&self) -> Result<bool> {
-        let (written, roster) = (self.written.load(SeqCst), self.roster.load(SeqCst));
+        let (written, known) = (self.written.load(SeqCst), self.roster.load(SeqCst));
+        // This comes first, since an upgrade lowers the witness too, and makes this read fail.
+        if (1..known).contains(&self.store.load_roster().await?.version) {
+            return Ok(true);
+        }
         for path in self.paths() {
             let count = self.store.load::<StoredWitness>(&path, &Trace::default()).await?.count;
             if count < written
@@ -147,7 +151,7 @@ impl Witness {
                 return Ok(true);
             }
         }
-        Ok((1..roster).contains(&self.store.load_roster().await?.version))
+        Ok(false)
     }
 
     /// Succeeds if the store that holds `object` has lost nothing.

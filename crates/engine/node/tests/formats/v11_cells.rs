@@ -48,7 +48,6 @@ async fn a_tree_with_labels_and_runs_is_whole_and_its_writers_go_on() {
     assert_sound(&cluster, &model).await;
 }
 
-/// Until format 11 is released, a change to the runs' files deletes the bucket and runs this.
 #[tokio::test(start_paused = true)]
 #[ignore = "writes a bucket, which only its own format may do"]
 async fn write() {
