@@ -54,6 +54,8 @@ tests:
         values: 0x20
       - series: 'rootline_tree_recovered_timestamp_seconds{instance="n", tree="t"}'
         values: -2500x20
+      - series: 'rootline_tree_job_given_up_timestamp_seconds{instance="n", tree="t"}'
+        values: -85300x20
       - series: 'rootline_tree_due_seconds{instance="n", tree="t"}'
         values: 3600x10 stale
     promql_expr_test:
@@ -114,6 +116,8 @@ tests:
         values: 0x15 1x4
       - series: 'rootline_tree_recovered_timestamp_seconds{instance="n", tree="t"}'
         values: 0x20
+      - series: 'rootline_tree_job_given_up_timestamp_seconds{instance="n", tree="t"}'
+        values: -85100x20
       - series: 'rootline_tree_due_seconds{instance="n", tree="t"}'
         values: 0x20
       - series: 'rootline_stalled_listings_total{instance="n"}'
@@ -135,6 +139,7 @@ tests:
           - { labels: '{alertname="RootlineMemoryOverBudget", instance="n"}', value: 1 }
           - { labels: '{alertname="RootlinePanicked", instance="n"}', value: 1 }
           - { labels: '{alertname="RootlineAppendsGivenUp"}', value: 1 }
+          - { labels: '{alertname="RootlineJobGivenUp"}', value: 1 }
           - { labels: '{alertname="RootlineTreeDue"}', value: 1 }
           - { labels: '{alertname="RootlineAppendsSlow"}', value: 1 }
           - { labels: '{alertname="RootlinePathsSlow"}', value: 1 }

@@ -91,6 +91,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} sees levels that are over two minutes behind. Add compact nodes."
 
+      - alert: RootlineJobGivenUp
+        expr: time() - max by (tree) (rootline_tree_job_given_up_timestamp_seconds) < 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The levels of {{ $labels.tree }} go on without a job that kept failing. Keep the compact nodes' logs."
+
       - alert: RootlineListingStalled
         expr: increase(rootline_stalled_listings_total[1h]) > 1
         labels: { severity: warning }

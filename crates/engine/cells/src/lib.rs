@@ -29,7 +29,7 @@
 //! - A file repeats committed nodes with their parents, and a climb follows only parents. So a wrong label, a missing
 //!   file or a dropped node costs time, and never changes an answer.
 //! - A window needs only its blocks, and a merge only its runs. So a backlog does not raise a node's cost.
-//! - A merge holds one cell at a time. Of a giant cell, it holds only ids and the paths that it keeps.
+//! - A job counts what it holds. It writes a cell that does not fit in **parts**, and ends a file that does not fit.
 
 pub mod build;
 pub mod climb;

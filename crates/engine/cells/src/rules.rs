@@ -45,12 +45,15 @@ pub struct Rules {
     pub giant_nodes: usize,
     /// ...and to about so many of its newest.
     pub giant_tips: usize,
-    /// Its runs are not merged if those paths have more bytes, or are a giant themselves...
-    pub giant_bytes: usize,
-    /// ...and have more nodes than this. Large nodes make a cell giant long before its paths are too many bytes to keep.
-    pub kept_nodes: usize,
+
     /// A merge reads about so many bytes at a time.
-    pub step_bytes: usize,
+    pub read_bytes: usize,
+    /// The memory for one cell's nodes. A cell that takes more is written in parts.
+    pub part_bytes: usize,
+    /// A merge ends a file once that takes so much memory.
+    pub file_bytes: usize,
+    /// A page of any form ends once its payloads have so many bytes.
+    pub page_bytes: usize,
 }
 
 impl Rules {
@@ -75,9 +78,10 @@ impl Rules {
             dead_end_blocks: 8,
             giant_nodes: 3_000_000,
             giant_tips: 4096,
-            giant_bytes: 1 << 30,
-            kept_nodes: 0,
-            step_bytes: 8 << 20,
+            read_bytes: 32 << 20,
+            part_bytes: 1 << 30,
+            file_bytes: 1 << 30,
+            page_bytes: 4 << 20,
         }
     }
 }

@@ -253,7 +253,7 @@ impl Climber {
             .iter()
             .filter(|run| *run.seconds.start() <= last && first <= *run.seconds.end());
         let files = runs
-            .filter_map(|run| run.file_of(cell.0))
+            .flat_map(|run| run.files_of(cell.0))
             .filter(|file| !self.unusable_files.contains(&file.number));
         let at_hand = AtHand { parts: RefCell::new(&mut self.parts), cached };
         let (mut indexes, mut wanted) = (Vec::new(), Vec::new());

@@ -49,7 +49,7 @@ pub fn rules_for(settings: &Settings, levels: Levels) -> Rules {
         whole_routes_bytes: 512,
         giant_nodes: 2000,
         giant_tips: 64,
-        step_bytes: 4000,
+        read_bytes: 16_000,
         ..usual
     }
 }

@@ -269,6 +269,8 @@ async fn the_openapi_document_names_real_routes_and_has_every_schema() {
 
 /// Only a tree that has lost appends has this series. The script `failover_needs_no_operator` finds it.
 const RECOVERY_BY_TREE: &str = "rootline_tree_recovered_timestamp_seconds";
+/// Only a tree whose levels have given a job up has this series. The simulation's `deadly_jobs` find it.
+const GIVEN_UP_BY_TREE: &str = "rootline_tree_job_given_up_timestamp_seconds";
 /// A compact node has this series only while a tree is due. The command line's tests of retention find it.
 const DUE_BY_TREE: &str = "rootline_tree_due_seconds";
 /// A compact node has these series only while a tree lags.
@@ -325,10 +327,9 @@ async fn the_alert_rules_and_the_manual_name_only_metrics_that_exist() {
     let names: Vec<_> =
         words.filter(|word| word.starts_with("rootline_") && *word != "rootline_server").collect();
     assert!(names.len() > 10);
-    for name in names
-        .into_iter()
-        .filter(|name| !LAGS_BY_TREE.contains(name) && ![RECOVERY_BY_TREE, DUE_BY_TREE].contains(name))
-    {
+    for name in names.into_iter().filter(|name| {
+        !LAGS_BY_TREE.contains(name) && ![RECOVERY_BY_TREE, GIVEN_UP_BY_TREE, DUE_BY_TREE].contains(name)
+    }) {
         let suffixes = ["_total", "_bucket", "_info"];
         let family = suffixes.iter().find_map(|suffix| name.strip_suffix(suffix)).unwrap_or(name);
         assert!(metrics.contains(&format!("# TYPE {family} ")), "{name}");

@@ -5,6 +5,7 @@
 //! | a damaged manifest | it is deleted, and compact nodes build everything afresh |
 //! | a file of a run that is lost, damaged or not as the blocks are | the run is forgotten, and they sort its slots again |
 //! | slots that a window has left out | likewise, with the run around them |
+//! | jobs that were given up | they are tried afresh |
 //! | such a file of the spine, or such a trunk | the spine is forgotten, and its rows are made here |
 //! | missing rows | they are made here |
 //! | damage to the spans of an earlier release | compact nodes sort their slots into runs, and then delete them |
@@ -18,7 +19,7 @@ use crate::catalog::Tree;
 use crate::format::cell_runs::RunsManifest;
 use crate::format::names::Folder;
 use crate::jobs::nudge_from_outside;
-use crate::runs::write::repair::{add_rows, forget_runs, forget_spine, replace_spans, retake};
+use crate::runs::write::repair::{add_rows, forget_runs, forget_spine, forgive, replace_spans, retake};
 use crate::verify::runs::{Checked, Flaws, check, check_spine};
 use crate::verify::{Verification, as_problem, old_spans};
 
@@ -60,10 +61,10 @@ async fn check_and_mend(tree: &Arc<Tree>, may_mend: bool, found: &mut Verificati
             return Ok(());
         }
     };
-    let Flaws { files, pages, first_job, of_runs, left_out, spine, tops } = *flaws;
+    let Flaws { files, pages, first_job, of_runs, left_out, given_up, spine, tops } = *flaws;
     (found.files, found.spans) = (found.files + files, found.spans + pages);
     let of_spine = Vec::from_iter(spine.problems());
-    let forgotten = Vec::from_iter(of_runs.values().chain(&left_out).cloned());
+    let forgotten = Vec::from_iter(of_runs.values().chain(&left_out).chain(&given_up).cloned());
     if !may_mend {
         found.level_problems.extend([forgotten, of_spine].concat());
         return Ok(());
@@ -74,6 +75,7 @@ async fn check_and_mend(tree: &Arc<Tree>, may_mend: bool, found: &mut Verificati
             if root.first_job == first_job {
                 forget_runs(root, of_runs.keys().copied());
                 left_out.iter().for_each(|_| retake(root, &root.left_out.clone()));
+                given_up.iter().for_each(|_| forgive(root));
                 if !spine.damage.is_empty() {
                     forget_spine(root, spine.files.iter().copied());
                 }

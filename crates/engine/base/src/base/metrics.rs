@@ -69,6 +69,7 @@ metrics! {
     tree_pack_lag_milliseconds: By<String, Gauge> = "The same for the levels of each tree that this compact node works on",
     pack_lag_milliseconds: Gauge = "Age of the oldest append that is not in the levels, among this compact node's trees",
     tree_recovered_timestamp_seconds: By<String, Gauge> = "When a recovery last gave up appends, for each such tree that this node has read",
+    tree_job_given_up_timestamp_seconds: By<String, Gauge> = "When a job of its levels was last given up, for each such tree that this compact node has worked on",
     tree_due_seconds: By<String, Gauge> = "Time until its policy prunes or drops it, for each due tree that this compact node keeps",
     live_members: Gauge = "Nodes that serve, by the roster that this node has",
 }

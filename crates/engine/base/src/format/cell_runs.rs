@@ -4,6 +4,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
+use itertools::Itertools;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +13,8 @@ use super::jobs::{HasJobs, Jobs};
 use super::record::{Record, Versioned};
 use super::spine::SpineRow;
 use super::table::{Merge, Table};
+use super::{after_header, old};
+use crate::base::wire::unframe;
 use crate::skiptree::Link;
 
 /// All that it names is derived. An absent one reads as the default, and everything is then built afresh.
@@ -41,6 +44,27 @@ pub struct RunsManifest {
     pub history: Option<Slots>,
     /// Whether runs are to replace those spans.
     pub sorts_history: bool,
+    pub failing: Failing,
+}
+
+/// The jobs that keep ending their nodes, or panicking.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Failing {
+    pub jobs: Vec<Strikes>,
+    /// Those of the windows that were given up. They are taken, and in no run.
+    pub slots: Slots,
+    /// When the last job that was given up had been claimed, or 0 if there is none.
+    pub given_up_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Strikes {
+    /// Of a window, the slots that all its tries have had.
+    pub work: Work,
+    pub count: u32,
+    /// When the first of those tries was claimed.
+    pub since_ms: u64,
+    pub is_given_up: bool,
 }
 
 /// The files that only the spine's rows name. They stay for as long as that spine.
@@ -77,9 +101,10 @@ pub struct CellRun {
     pub seconds: RangeInclusive<u64>,
     /// The nodes of its slots, of which it keeps only some.
     pub appended: u64,
-    /// The cell with the most nodes, and about how many. `u64::MAX` means [too many to merge](Self::is_final).
+    /// The cell with the most nodes, and about how many. `u64::MAX` means that the run [is final](Self::is_final).
     pub largest_cell: (u32, u64),
-    /// In the order of their cells, which do not overlap. There is at least one.
+    /// In the order of their cells. There is at least one. Several have a cell only if it was written in parts: the first of
+    /// those may end with it, the last may begin with it, and one may have it in its midst if the others have nothing else.
     pub files: Vec<CellFile>,
 }
 
@@ -212,7 +237,7 @@ impl CellRun {
         self.files.iter().map(CellFile::bytes).sum()
     }
 
-    /// Whether it is never merged, since that would drop long branches from a giant cell.
+    /// Whether it is never merged, since its merge was given up.
     pub fn is_final(&self) -> bool {
         self.largest_cell.1 == u64::MAX
     }
@@ -221,13 +246,32 @@ impl CellRun {
         self.largest_cell.1 = u64::MAX;
     }
 
-    pub fn file_of(&self, cell: u32) -> Option<&CellFile> {
-        let file = self.files.get(self.files.partition_point(|file| *file.cells.end() < cell));
-        file.filter(|file| file.cells.contains(&cell))
+    pub fn allow_merging(&mut self) {
+        if self.is_final() {
+            self.largest_cell.1 = 0;
+        }
+    }
+
+    pub fn files_of(&self, cell: u32) -> impl Iterator<Item = &CellFile> {
+        let before =
+            self.files[..self.files.partition_point(|file| *file.cells.start() <= cell)].iter().rev();
+        let near = before
+            .take_while_inclusive(move |file| file.only_cell().is_some() || *file.cells.start() == cell);
+        near.filter(move |file| file.cells.contains(&cell))
+    }
+
+    /// Whether this file of it passes into the next run as it is. It has only parts of a cell that a merge has found too large,
+    /// so another would gain nothing.
+    pub fn passes_on(&self, file: &CellFile) -> bool {
+        self.tier > 0 && file.only_cell().is_some_and(|cell| self.files_of(cell).nth(1).is_some())
     }
 }
 
 impl CellFile {
+    pub fn only_cell(&self) -> Option<u32> {
+        (self.cells.start() == self.cells.end()).then(|| *self.cells.start())
+    }
+
     pub fn bytes(&self) -> u64 {
         u64::from(self.index_at.start) + u64::from(self.index_at.len)
     }
@@ -235,6 +279,18 @@ impl CellFile {
 
 impl Record for RunsManifest {
     const MAGIC: [u8; 4] = *b"RLCM";
+    const VERSION: u16 = 12;
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let record = unframe(bytes)?;
+        let Some(old_fields) = after_header(record, Self::MAGIC, Self::VERSION - 1) else {
+            return postcard::from_bytes(after_header(record, Self::MAGIC, Self::VERSION)?).ok();
+        };
+        // The merges of format 11 gave up at cells that are now written in parts.
+        let mut manifest: RunsManifest = old::extended(old_fields, Failing::default())?;
+        manifest.runs.iter_mut().for_each(CellRun::allow_merging);
+        Some(manifest)
+    }
 }
 
 impl Versioned for RunsManifest {

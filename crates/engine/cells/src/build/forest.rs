@@ -5,6 +5,9 @@
 //! - Its branch may still be growing. That is judged by the cell's own **pace**: how many runs back its forks reach.
 //! - Its branch goes on for several blocks more.
 //! - It is on the heaviest path from one of the forest's roots. So a lineage that pauses for long stays whole.
+//!
+//! A chain follows the child whose subtree reaches the latest run, and among those the one with the most nodes. So a path
+//! leaves a chain only for an earlier run or for half as many nodes, and its route has few entries.
 
 use std::ops::Range;
 
@@ -12,11 +15,15 @@ use rootline_protocol::NodeId;
 use rustc_hash::FxHashMap;
 
 use crate::Rules;
+use crate::format::{Fragment, Outline};
 use crate::label::Cell;
 
 const NONE: u32 = u32::MAX;
 /// The pace covers all forks between runs but one in so many.
 const LATE_FORKS: usize = 100;
+/// The memory of a node and of a piece, with the room in which vectors grow. A piece may begin a chain, and a pin is like one.
+pub const NODE_BYTES: usize = 48;
+const PIECE_BYTES: usize = 160;
 
 /// Nodes that lie together in an input, each the parent of the next.
 #[derive(Clone, Copy)]
@@ -40,6 +47,11 @@ pub struct Runs {
     pub all: u16,
 }
 
+impl Runs {
+    /// Nothing is dropped.
+    pub const ONE: Runs = Runs { merged: 1, all: 1 };
+}
+
 pub struct Chain {
     pub depth: u32,
     pub parent: Option<NodeId>,
@@ -57,7 +69,7 @@ pub struct Node {
     leads_to_pin: bool,
     last_run: u16,
     blocks: u8,
-    height: u32,
+    size: u32,
     first_child: u32,
     next_sibling: u32,
 }
@@ -80,6 +92,15 @@ pub struct Forest {
 }
 
 impl Forest {
+    /// What it takes to arrange so many.
+    pub fn bytes_for(nodes: usize, pieces: usize) -> usize {
+        NODE_BYTES * nodes + PIECE_BYTES * pieces
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        Forest::bytes_for(self.ids.len(), self.pieces.len() + self.pins.len())
+    }
+
     pub fn clear(&mut self) {
         self.pieces.clear();
         self.ids.clear();
@@ -99,11 +120,24 @@ impl Forest {
                 leads_to_pin: false,
                 last_run: piece.run,
                 blocks: 0,
-                height: 0,
+                size: 1,
                 first_child: NONE,
                 next_sibling: NONE,
             });
         }
+    }
+
+    /// Takes these first nodes of a page's fragment. Their payloads start at `position` in the `holder`.
+    pub fn push_fragment(
+        &mut self,
+        (outline, fragment, nodes): (&Outline, &Fragment, usize),
+        run: u16,
+        (holder, position): (usize, usize),
+    ) {
+        let (&Fragment { depth, parent, .. }, first) = (fragment, fragment.nodes.start);
+        let (holder, position) = (holder as u32, position as u32);
+        let piece = Piece { depth, parent, nodes: nodes as u32, run, holder, position };
+        self.push(piece, (first..first + nodes).map(|at| (outline.ids[at], outline.pinned[at])));
     }
 
     /// Fills `order` and `chains`.
@@ -117,7 +151,7 @@ impl Forest {
             let Node { leads_to_pin, last_run, blocks, .. } = nodes[node as usize];
             leads_to_pin || last_run + pace >= runs.all || blocks >= rules.dead_end_blocks
         };
-        let weight = |node: &u32| (nodes[*node as usize].last_run, nodes[*node as usize].height);
+        let weight = |node: &u32| (nodes[*node as usize].last_run, nodes[*node as usize].size);
         let roots = by_depth.iter().filter(|&&piece| parents[piece as usize] == NONE);
         let roots = roots.map(|&piece| pieces[piece as usize]).filter(|root| is_merged(root.1));
         let mut stack: Vec<_> =
@@ -201,7 +235,7 @@ impl Forest {
                 above.leads_to_pin |= child.leads_to_pin;
                 above.last_run = above.last_run.max(child.last_run);
                 above.blocks = above.blocks.max(child.blocks.saturating_add(crosses.into()));
-                above.height = above.height.max(child.height + 1);
+                above.size += child.size;
                 nodes[node as usize].next_sibling = std::mem::replace(&mut above.first_child, node);
             }
         }

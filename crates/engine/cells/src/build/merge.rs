@@ -1,336 +1,357 @@
-//! Joins consecutive runs into one, for a range of cells. It holds few pages at a time.
+//! Joins consecutive runs into one, for a range of cells. It holds the pages of one cell at a time.
 //!
-//! The caller does the reading:
-//!
-//! ```text
-//! while let Some(addresses) = merge.wants() { merge.take(read(addresses))? }
-//! merge.finish()
-//! ```
+//! The caller does the reading and the writing: it calls [`Merge::advance`] until that is done, and does what it asks for.
+//! A page states its sizes, so each is counted before its payloads are decoded. A cell that proves too large is [`Large`].
 
-use std::collections::BTreeMap;
-use std::ops::{Range, RangeInclusive};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 
-use super::forest::{Forest, Piece, Runs};
-use super::sweep::{Giant, Sweep};
-use super::writer::{Decoded, FileWriter, Holder};
+use super::forest::{self, Forest, Runs};
+use super::large::Large;
+use super::writer::{FileWriter, Holder, INDEX_WEIGHT, Share};
 use crate::Rules;
 use crate::format::{Address, File, Page, PageFence, Written};
 use crate::label::Cell;
 use crate::stored::span::Form;
 
-/// Of the file, that is set aside at the start.
-const MOST_ROOM: usize = 512 << 20;
-/// It keeps pages decoded up to so many times their stored bytes.
-const DECODED_GROWTH: usize = 6;
+/// A cell usually takes at most so many times its stored bytes, and so much for each node.
+const USUAL_GROWTH: usize = 12;
+const USUAL_NODE_BYTES: usize = 160;
+/// A page of several cells takes at most about so much, even one of 0.10.0 that ends with a large node.
+const SHARED_PAGE_BYTES: usize = 3 << 20;
+/// Of a page that is still to come, in all the lists that may have it.
+const INPUT_BYTES: usize = 5 * size_of::<Input>();
+/// It stops for a moment after pages that take so much memory, so that its thread is free for more urgent work.
+const TURN_BYTES: usize = 64 << 20;
 
 pub struct Plan<'a> {
     /// Each run's files, in the order of their cells. The oldest run is first.
     pub runs: Vec<Vec<File<'a>>>,
     /// So many of the last runs are not merged. They only show which branches go on.
     pub ahead: usize,
-    /// Any range is a job of its own. What it keeps must be under 4 GiB.
+    /// Any range is a job of its own.
     pub cells: RangeInclusive<Cell>,
+    /// These cells have further files, which pass into the new run as they are. So none of their nodes is known to be a dead end.
+    pub partly_seen: BTreeSet<Cell>,
     /// Of the chains that are long enough to be copies.
     pub copies: Form,
 }
 
-/// What lies here is not what was written.
+pub enum Progress {
+    /// It has none of the pages that it [`Merge::wants`] first.
+    Wants,
+    Busy,
+    /// The next may begin with the cell that this ends with.
+    File(Written),
+    /// With the last file, which may have no pages.
+    Done(Written),
+}
+
 #[derive(Debug, PartialEq)]
-pub struct Damaged(pub Address);
+pub enum Failure {
+    /// What lies here is not what was written.
+    Damaged(Address),
+    /// Even one page of each run is too much for its memory.
+    TooLarge,
+}
 
 #[derive(Clone, Copy)]
-struct Input {
-    run: u16,
-    fence: PageFence,
-    address: Address,
+pub(super) struct Input {
+    pub run: u16,
+    pub fence: PageFence,
+    pub address: Address,
 }
 
-/// A read, and what is done with it.
-struct Step {
-    pages: Vec<Input>,
-    work: Work,
-}
-
-enum Work {
-    /// The cells with these numbers are whole once the pages are held. There may be none, next to a giant.
-    Cells(Range<u64>),
-    /// Some of a giant's pages in one run.
-    Survey { giant: Giant, ends_run: bool, is_last: bool },
-    /// Some of those that its survey has chosen.
-    Keep { cell: Cell, is_last: bool },
+/// A page that has cells which are still to come.
+struct Held {
+    input: Input,
+    page: Page,
+    /// The memory that it takes to merge.
+    bytes: usize,
+    /// So many of each are done with.
+    fragments: usize,
+    pins: usize,
 }
 
 pub struct Merge {
     rules: Rules,
     runs: Runs,
-    /// The next is last.
-    steps: Vec<Step>,
-    /// The pages that have cells which are still to come.
-    held: Vec<(Input, Page)>,
+    copies: Form,
+    /// The cells that are left, by their numbers.
+    cells: std::ops::Range<u64>,
+    /// In the order of their first cells.
+    pages: VecDeque<Input>,
+    /// The cells that are large by their fences alone, each with whether it may be thinned.
+    known_large: BTreeMap<Cell, bool>,
+    held: Vec<Held>,
+    /// Of those that have several cells, and of the others.
+    shared_bytes: usize,
+    own_bytes: usize,
+    large: Option<Large>,
     forest: Forest,
-    sweep: Sweep,
-    /// The pages of the giant that is being surveyed.
-    surveyed: Vec<Input>,
-    has_given_up: bool,
-    writer: FileWriter,
+    writer: Option<FileWriter>,
+    file_capacity: usize,
+}
+
+impl Input {
+    pub fn only_cell(&self) -> Option<Cell> {
+        (self.fence.first == self.fence.last).then_some(self.fence.first)
+    }
+
+    fn stored_bytes(&self) -> usize {
+        self.address.extent.len as usize
+    }
+}
+
+impl Plan<'_> {
+    fn inputs(&self) -> impl Iterator<Item = Input> {
+        (0..).zip(&self.runs).flat_map(move |(run, files)| {
+            let input = move |file: &File, fence: PageFence| Input {
+                run,
+                fence,
+                address: file.address(fence.whole()),
+            };
+            files.iter().flat_map(move |file| {
+                file.index.pages_of(self.cells.clone()).iter().map(move |&fence| input(file, fence))
+            })
+        })
+    }
+
+    /// Each cell that has pages of its own, with their stored bytes and their nodes.
+    fn sizes(&self) -> BTreeMap<Cell, (usize, usize)> {
+        let mut sizes = BTreeMap::<_, (usize, usize)>::new();
+        for (cell, page) in self.inputs().filter_map(|page| Some((page.only_cell()?, page))) {
+            let (bytes, nodes) = sizes.entry(cell).or_default();
+            (*bytes, *nodes) = (*bytes + page.stored_bytes(), *nodes + page.fence.nodes as usize);
+        }
+        sizes
+    }
+
+    /// A giant keeps only a sample of its newest paths. So if there is one, look as far ahead as is bearable.
+    pub fn has_giant(&self, rules: &Rules) -> bool {
+        self.sizes().values().any(|&(_, nodes)| nodes > rules.giant_nodes)
+    }
+
+    /// Rules for a job of about `most_bytes` at most, and the memory that they take with so many reads at once.
+    ///
+    /// The merge keeps to them whatever its pages hold. So a guess that is too low only makes more parts and files.
+    pub fn fit(&self, usual: Rules, most_bytes: usize, reads_at_once: usize) -> (Rules, usize) {
+        let (pages, stored) =
+            self.inputs().fold((0, 0), |all, page| (all.0 + 1, all.1 + page.stored_bytes()));
+        let (least, most_part, most_file) = (most_bytes / 16, most_bytes / 5 * 2, most_bytes / 5 * 2);
+        let guess = |(bytes, nodes): (usize, usize)| USUAL_GROWTH * bytes + USUAL_NODE_BYTES * nodes;
+        let largest = self.sizes().into_values().map(guess).max().unwrap_or(0);
+        let part_bytes = largest.max(self.runs.len() * SHARED_PAGE_BYTES).clamp(least, most_part);
+        let file_bytes = (stored + pages * INDEX_WEIGHT * size_of::<PageFence>()) / 4 * 5;
+        let rules = Rules {
+            giant_nodes: usual.giant_nodes.min(most_part / forest::NODE_BYTES),
+            read_bytes: usual.read_bytes.min(most_bytes / 5 / reads_at_once),
+            part_bytes,
+            file_bytes: if largest > most_part { most_file } else { file_bytes.clamp(least, most_file) },
+            ..usual
+        };
+        let reads = stored.min(reads_at_once * rules.read_bytes);
+        (rules, reads + rules.part_bytes + rules.file_bytes + pages * INPUT_BYTES)
+    }
 }
 
 impl Merge {
     pub fn new(plan: &Plan, rules: Rules) -> Merge {
         assert!(plan.ahead < plan.runs.len(), "there is nothing to merge");
         let runs = Runs { merged: (plan.runs.len() - plan.ahead) as u16, all: plan.runs.len() as u16 };
-        let mut pages = Vec::new();
-        for (run, file) in
-            (0..).zip(&plan.runs).flat_map(|(run, files)| files.iter().map(move |file| (run, file)))
-        {
-            let fences = file.index.pages_of(plan.cells.clone()).iter();
-            pages.extend(fences.map(|&fence| Input { run, fence, address: file.address(fence.whole()) }));
-        }
-        // Room that is never written takes no memory, while growing would copy all of it.
-        let bytes = pages.iter().map(|page| page.address.extent.len as usize).sum::<usize>().min(MOST_ROOM);
-        let mut steps = steps(pages, plan.cells.clone(), &rules);
-        steps.reverse();
-        let (held, forest, sweep, surveyed, has_given_up) = Default::default();
-        let writer = FileWriter::new(rules, plan.copies, bytes);
-        Merge { rules, runs, steps, held, forest, sweep, surveyed, has_given_up, writer }
-    }
-
-    /// A giant keeps only a sample of its newest paths. So if there is one, look as far ahead as is bearable.
-    pub fn has_giant(&self) -> bool {
-        self.steps.iter().any(|step| matches!(step.work, Work::Survey { .. }))
-    }
-
-    /// What to read next, or `None` once it has read all. Those of one file mostly lie side by side.
-    pub fn wants(&self) -> Option<Vec<Address>> {
-        Some(self.steps.last()?.pages.iter().map(|page| page.address).collect())
-    }
-
-    /// What it will want, step by step, as far as it knows. That is to the end of the next giant's survey.
-    pub fn next_wants(&self) -> Vec<Vec<Address>> {
-        let is_known = |step: &&Step| !matches!(step.work, Work::Survey { is_last: true, .. });
-        let steps = self.steps.iter().rev().take_while_inclusive(is_known);
-        steps.map(|step| step.pages.iter().map(|page| page.address).collect()).collect()
-    }
-
-    pub fn largest_step_bytes(&self) -> u64 {
-        let bytes = |step: &Step| step.pages.iter().map(|page| u64::from(page.address.extent.len)).sum();
-        self.steps.iter().map(bytes).max().unwrap_or(0)
-    }
-
-    /// Takes the bytes of all that it [`Self::wants`], in that order. After an error it is of no further use.
-    pub fn take(&mut self, frames: &[Bytes]) -> Result<(), Damaged> {
-        let Step { pages, work } = self.steps.pop().expect("it wanted something");
-        let open = |(input, frame): (Input, _)| {
-            Ok((input, Page::open_whole(&input.fence, frame).ok_or(Damaged(input.address))?))
+        let is_large = |(bytes, nodes): (usize, usize)| {
+            nodes > rules.giant_nodes || FileWriter::bytes_for(nodes, 0, 2 * bytes) > rules.part_bytes
         };
-        let pages = pages.into_iter().zip_eq(frames).map(open);
-        match work {
-            Work::Cells(cells) => {
-                pages.process_results(|pages| self.held.extend(pages))?;
-                self.merge_cells(&cells)?;
-                self.held.retain(|(input, _)| u64::from(input.fence.last.0) >= cells.end);
+        let large = plan.sizes().into_iter().filter(|own| is_large(own.1)).map(|(cell, _)| (cell, true));
+        let pages = VecDeque::from_iter(plan.inputs().sorted_by_key(|page| page.fence.first));
+        // Room that is never written takes no memory, while growing would copy all of it.
+        let stored = pages.iter().map(Input::stored_bytes).sum::<usize>();
+        let file_capacity = (3 * stored).min(rules.file_bytes + rules.part_bytes / 2);
+        Merge {
+            rules,
+            runs,
+            copies: plan.copies,
+            cells: plan.cells.start().0.into()..u64::from(plan.cells.end().0) + 1,
+            pages,
+            known_large: large
+                .chain(plan.partly_seen.range(plan.cells.clone()).map(|&cell| (cell, false)))
+                .collect(),
+            held: Vec::new(),
+            shared_bytes: 0,
+            own_bytes: 0,
+            large: None,
+            forest: Forest::default(),
+            writer: None,
+            file_capacity,
+        }
+    }
+
+    /// The pages that it expects to need, in order, as reads of about `read_bytes` with their gaps of up to `gap_bytes`.
+    pub fn wants(&self, gap_bytes: u32) -> Vec<Vec<Address>> {
+        let next_large = self.known_large.first_key_value().map(|(&cell, _)| cell);
+        let pages = match &self.large {
+            Some(large) => Either::Left(large.wanted.iter()),
+            None => Either::Right(
+                self.pages.iter().take_while(|page| next_large.is_none_or(|cell| page.fence.first < cell)),
+            ),
+        };
+        let mut bytes = 0;
+        let goes_on = |last: &Address, next: &Address| {
+            let gap = next
+                .extent
+                .start
+                .checked_sub(last.extent.end())
+                .filter(|&gap| last.file == next.file && gap <= gap_bytes);
+            bytes += (last.extent.len + gap.unwrap_or(0)) as usize;
+            bytes *= usize::from(bytes < self.rules.read_bytes);
+            bytes > 0
+        };
+        pages.map(|page| page.address).collect_vec().chunk_by(goes_on).map(<[_]>::to_vec).collect()
+    }
+
+    /// Takes pages from the front of `read`, while they are those that it needs. After a failure it is of no further use.
+    pub fn advance(&mut self, read: &mut VecDeque<(Address, Bytes)>) -> Result<Progress, Failure> {
+        let mut opened = 0;
+        while opened < TURN_BYTES {
+            if let Some(full) = self.writer.take_if(|writer| writer.weight() > self.rules.file_bytes) {
+                return Ok(Progress::File(full.finish()));
             }
-            Work::Survey { giant, ends_run, is_last } => {
-                let Merge { sweep, surveyed, forest, runs, rules, .. } = self;
-                for page in pages {
-                    let (input, page) = page?;
-                    sweep.survey((input.address, &page.outline), giant, input.run, forest, rules);
-                    surveyed.push(input);
-                }
-                if let Some(last) = surveyed.last().filter(|_| ends_run) {
-                    sweep.end_run((last.run, runs.merged), forest, rules);
-                }
-                if !self.give_up_with_sweep() && is_last {
-                    self.plan_keeping(giant.cell);
-                }
-            }
-            Work::Keep { cell, is_last } => {
-                for page in pages {
-                    let (input, page) = page?;
-                    self.sweep.keep(&page, cell, &mut self.forest).ok_or(Damaged(input.address))?;
-                    if self.give_up_with_sweep() {
-                        return Ok(());
+            self.large.take_if(|large| large.wanted.is_empty());
+            let input = match &self.large {
+                Some(large) => large.wanted[0],
+                None => {
+                    let next = self.pages.front().map(|page| page.fence.first);
+                    let cell = self.held.iter().filter_map(Held::next_cell).chain(next).min();
+                    let large = self.known_large.first_key_value().map(|(&cell, _)| cell);
+                    if let Some(large) = large.filter(|&large| cell.is_none_or(|cell| large <= cell)) {
+                        self.begin_large(large);
+                        continue;
+                    }
+                    match cell {
+                        None => return Ok(Progress::Done(self.take_writer().finish())),
+                        Some(cell) if Some(cell) != next => {
+                            self.merge_cell(cell)?;
+                            continue;
+                        }
+                        Some(_) => self.pages[0],
                     }
                 }
-                if is_last {
-                    let payloads = std::mem::take(&mut self.sweep).payloads;
-                    let Merge { forest, writer, rules, .. } = self;
-                    // As in a window, all that the forest has is kept.
-                    write(
-                        cell,
-                        forest,
-                        &[Holder::Decoded(&payloads)],
-                        writer,
-                        Runs { merged: 1, all: 1 },
-                        rules,
-                    )
-                    .expect("they are decoded");
-                }
-            }
+            };
+            let Some((_, frame)) = read.pop_front_if(|(address, _)| *address == input.address) else {
+                return Ok(Progress::Wants);
+            };
+            opened += self.take(input, &frame)?;
         }
+        Ok(Progress::Busy)
+    }
+
+    /// Returns the memory that the page takes to merge.
+    fn take(&mut self, input: Input, frame: &Bytes) -> Result<usize, Failure> {
+        let damaged = || Failure::Damaged(input.address);
+        let page = Page::open_whole(&input.fence, frame).ok_or_else(damaged)?;
+        let (outline, decoded) = (&page.outline, page.whole_decoded_bytes().ok_or_else(damaged)?);
+        let pieces = outline.fragments.len() + outline.pins.len();
+        // Of a page with several cells, only one cell's share is written at a time. That is counted then.
+        let writing =
+            input.only_cell().map_or(0, |_| FileWriter::bytes_for(outline.ids.len(), pieces, decoded));
+        let bytes = frame.len() + decoded + writing;
+        if let Some(mut large) = self.large.take() {
+            let mut writer = self.take_writer();
+            large.take(&page, &mut writer).ok_or_else(damaged)?;
+            (self.large, self.writer) = (Some(large), Some(writer));
+            return Ok(bytes);
+        }
+        self.pages.pop_front();
+        *(if input.only_cell().is_some() { &mut self.own_bytes } else { &mut self.shared_bytes }) += bytes;
+        self.held.push(Held { input, page, bytes, fragments: 0, pins: 0 });
+        if input.only_cell().is_none() {
+            self.let_go(self.held.len() - 1);
+        }
+        let (most, cell) = (self.rules.part_bytes, input.fence.first);
+        let is_full = self.shared_bytes > most || self.own_bytes > most - self.shared_bytes.min(most / 2);
+        if is_full && self.cells.contains(&cell.0.into()) {
+            self.begin_large(cell);
+        }
+        if self.shared_bytes > most { Err(Failure::TooLarge) } else { Ok(bytes) }
+    }
+
+    fn take_writer(&mut self) -> FileWriter {
+        self.writer.take().unwrap_or_else(|| FileWriter::new(self.rules, self.copies, self.file_capacity))
+    }
+
+    /// All earlier cells are done. A page that it shares with later ones is read for both.
+    fn begin_large(&mut self, cell: Cell) {
+        let coming =
+            self.pages.drain(..self.pages.partition_point(|page| page.fence.first <= cell)).collect_vec();
+        let held = self.held.iter().map(|held| &held.input);
+        let pages = held.chain(&coming).copied().sorted_by_key(|page| (page.run, page.address)).collect();
+        coming
+            .into_iter()
+            .rev()
+            .filter(|page| page.fence.last > cell)
+            .for_each(|page| self.pages.push_front(page));
+        let may_thin = self.known_large.remove(&cell).unwrap_or(true);
+        self.large = Some(Large::new(cell, pages, may_thin, self.runs, self.rules));
+        self.forest = Forest::default();
+        self.cells.start = u64::from(cell.0) + 1;
+        self.let_go(0);
+    }
+
+    fn merge_cell(&mut self, cell: Cell) -> Result<(), Failure> {
+        let Merge { held, forest, .. } = self;
+        for (holder, Held { input, page: Page { outline, .. }, fragments, pins, .. }) in
+            held.iter().enumerate()
+        {
+            for fragment in outline.fragments[*fragments..].iter().take_while(|own| own.cell == cell) {
+                let place = (holder, fragment.nodes.start);
+                forest.push_fragment((outline, fragment, fragment.nodes.len()), input.run, place);
+            }
+            forest.pins.extend(outline.pins[*pins..].iter().take_while(|pin| pin.0 == cell).map(|pin| pin.1));
+        }
+        if FileWriter::bytes_for(forest.ids.len(), forest.pieces.len() + forest.pins.len(), 0)
+            > self.rules.part_bytes
+        {
+            self.begin_large(cell);
+            return Ok(());
+        }
+        let mut writer = self.take_writer();
+        let Merge { held, forest, runs, rules, .. } = self;
+        forest.arrange(cell, *runs, rules);
+        // The pins that are left are for older runs, whose merge has looked ahead at them.
+        forest.pins.clear();
+        let holders = held.iter().map(|held| Holder::Page(&held.page)).collect_vec();
+        let pushed = writer.push((cell, Share::Whole), forest, &holders);
+        pushed.map_err(|holder| Failure::Damaged(held[holder as usize].input.address))?;
+        forest.clear();
+        (self.writer, self.cells.start) = (Some(writer), u64::from(cell.0) + 1);
+        self.let_go(0);
         Ok(())
     }
 
-    /// `None` if a giant cell has too many long branches. Then the runs must stay as they are.
-    pub fn finish(self) -> Option<Written> {
-        assert!(self.steps.is_empty(), "it wants more");
-        (!self.has_given_up).then(|| self.writer.finish())
-    }
-
-    fn give_up_with_sweep(&mut self) -> bool {
-        self.has_given_up = self.sweep.gives_up(&self.rules);
-        if self.has_given_up {
-            self.steps.clear();
-        }
-        self.has_given_up
-    }
-
-    fn plan_keeping(&mut self, cell: Cell) {
-        let (chosen, mut pages) = (self.sweep.end_survey(), std::mem::take(&mut self.surveyed));
-        pages.retain(|page| chosen.contains(&page.address));
-        let mut reads = reads(&pages, self.rules.step_bytes, |_, _| false).collect_vec();
-        reads.extend(reads.is_empty().then_some(&[][..]));
-        let step = |(later, pages): (usize, &[Input])| Step {
-            pages: pages.to_vec(),
-            work: Work::Keep { cell, is_last: later == 0 },
+    /// Passes over the cells that are not left in the held pages from this one on, and drops those that have no others.
+    fn let_go(&mut self, first: usize) {
+        let is_done = |cell: Cell| u64::from(cell.0) < self.cells.start;
+        let is_spent = |held: &mut Held| {
+            let outline = &held.page.outline;
+            held.fragments +=
+                outline.fragments[held.fragments..].iter().take_while(|own| is_done(own.cell)).count();
+            held.pins += outline.pins[held.pins..].iter().take_while(|pin| is_done(pin.0)).count();
+            held.next_cell().is_none_or(|cell| !self.cells.contains(&cell.0.into()))
         };
-        self.steps.extend(reads.into_iter().rev().enumerate().map(step));
-    }
-
-    fn merge_cells(&mut self, cells: &Range<u64>) -> Result<(), Damaged> {
-        let Merge { held, forest, writer, runs, rules, .. } = self;
-        // Each fragment by its cell, its page and its number. The pins of a page count on from its fragments.
-        let mut items = Vec::new();
-        for (holder, (_, Page { outline, .. })) in (0u32..).zip(&*held) {
-            let own = outline
-                .fragments
-                .iter()
-                .map(|fragment| fragment.cell)
-                .chain(outline.pins.iter().map(|pin| pin.0));
-            items.extend(
-                own.zip(0u32..)
-                    .filter(|(cell, _)| cells.contains(&cell.0.into()))
-                    .map(|(cell, at)| (cell, holder, at)),
-            );
+        for Held { input, bytes, .. } in self.held.extract_if(first.., is_spent) {
+            *(if input.only_cell().is_some() { &mut self.own_bytes } else { &mut self.shared_bytes }) -=
+                bytes;
         }
-        items.sort_unstable();
-        let holders = held.iter().map(|(_, page)| Holder::Page(page)).collect_vec();
-        let stored: usize = held.iter().map(|(input, _)| input.address.extent.len as usize).sum();
-        writer.decoded = Decoded::new(held.len(), (DECODED_GROWTH * stored).max(rules.step_bytes / 8));
-        for items in items.chunk_by(|a, b| a.0 == b.0) {
-            for &(_, holder, at) in items {
-                let (Input { run, .. }, Page { outline, .. }) = &held[holder as usize];
-                let Some(fragment) = outline.fragments.get(at as usize) else {
-                    forest.pins.push(outline.pins[at as usize - outline.fragments.len()].1);
-                    continue;
-                };
-                let (nodes, position) = (fragment.nodes.len() as u32, fragment.nodes.start as u32);
-                let piece = Piece {
-                    depth: fragment.depth,
-                    parent: fragment.parent,
-                    nodes,
-                    run: *run,
-                    holder,
-                    position,
-                };
-                forest.push(piece, fragment.nodes.clone().map(|at| (outline.ids[at], outline.pinned[at])));
-            }
-            write(items[0].0, forest, &holders, writer, *runs, rules)
-                .map_err(|holder| Damaged(held[holder as usize].0.address))?;
-        }
-        writer.decoded = Decoded::default();
-        Ok(())
     }
 }
 
-/// Leaves the forest empty.
-fn write(
-    cell: Cell,
-    forest: &mut Forest,
-    holders: &[Holder],
-    writer: &mut FileWriter,
-    runs: Runs,
-    rules: &Rules,
-) -> Result<(), u32> {
-    forest.arrange(cell, runs, rules);
-    // The pins that are left are for older runs, whose merge has looked ahead at them.
-    forest.pins.clear();
-    writer.push(cell, forest, holders)?;
-    forest.clear();
-    Ok(())
-}
-
-/// Plans the reads, from the `pages` of each run in turn. A page that a giant shares with other cells is read for both.
-fn steps(mut pages: Vec<Input>, cells: RangeInclusive<Cell>, rules: &Rules) -> Vec<Step> {
-    let only_cell = |page: &Input| (page.fence.first == page.fence.last).then_some(page.fence.first);
-    let mut giants = BTreeMap::new();
-    for (cell, nodes) in pages.iter().filter_map(|page| Some((only_cell(page)?, page.fence.nodes as usize))) {
-        *giants.entry(cell).or_insert(0) += nodes;
+impl Held {
+    fn next_cell(&self) -> Option<Cell> {
+        let outline = &self.page.outline;
+        let fragment = outline.fragments.get(self.fragments).map(|fragment| fragment.cell);
+        fragment.into_iter().chain(outline.pins.get(self.pins).map(|pin| pin.0)).min()
     }
-    giants.retain(|_, nodes| *nodes > rules.giant_nodes);
-
-    let mut steps = Vec::new();
-    for &cell in giants.keys() {
-        let own = pages.iter().rev().filter(|page| (page.fence.first..=page.fence.last).contains(&cell));
-        let own = own.copied().collect_vec();
-        let runs = own.chunk_by(|a, b| a.run == b.run);
-        let giant = sample(cell, &runs.clone().collect_vec(), rules);
-        let mut reads = runs.flat_map(|run| reads(run, rules.step_bytes, |_, _| false)).peekable();
-        while let Some(pages) = reads.next() {
-            let next_run = reads.peek().map(|next| next[0].run);
-            let (ends_run, is_last) = (next_run != Some(pages[0].run), next_run.is_none());
-            steps.push(Step { pages: pages.to_vec(), work: Work::Survey { giant, ends_run, is_last } });
-        }
-    }
-
-    pages.retain(|page| only_cell(page).is_none_or(|cell| !giants.contains_key(&cell)));
-    pages.sort_by_key(|page| page.fence.first);
-    let (mut rest, mut from) = (&pages[..], u64::from(cells.start().0));
-    for end in giants.keys().map(|cell| u64::from(cell.0)).chain([u64::from(cells.end().0) + 1]) {
-        let before = rest.split_off(..rest.partition_point(|page| u64::from(page.fence.first.0) < end));
-        let first_cell = |page: &Input| from.max(page.fence.first.0.into());
-        let before = before.unwrap_or_default();
-        let mut reads = reads(before, rules.step_bytes, |a, b| first_cell(a) == first_cell(b)).collect_vec();
-        // Pages that are held already may have more cells.
-        reads.extend(reads.is_empty().then_some(&[][..]));
-        let starts = reads.iter().skip(1).map(|pages| first_cell(&pages[0]));
-        let bounds = itertools::chain!([from], starts, [end]).tuple_windows().collect_vec();
-        for (pages, (start, end)) in reads.into_iter().zip(bounds) {
-            steps.push(Step { pages: pages.to_vec(), work: Work::Cells(start..end) });
-        }
-        from = end + 1;
-    }
-    steps.sort_by_key(|step| match &step.work {
-        Work::Cells(cells) => (cells.start, cells.end),
-        Work::Survey { giant: Giant { cell, .. }, .. } | Work::Keep { cell, .. } => (cell.0.into(), u64::MAX),
-    });
-    steps
-}
-
-/// From a giant's pages in each run, newest first. The newest may be only the ragged end of the one before, and lack most
-/// branches. So the sample goes back to a run of about the usual size.
-fn sample(cell: Cell, runs: &[&[Input]], rules: &Rules) -> Giant {
-    let nodes = runs.iter().map(|run| run.iter().map(|page| page.fence.nodes as usize).sum()).collect_vec();
-    let mean = nodes.iter().sum::<usize>() / runs.len();
-    let last = nodes.iter().position(|&own| 2 * own >= mean).expect("some run has the mean");
-    let stride = (nodes[..=last].iter().sum::<usize>() / rules.giant_tips).max(1) as u64;
-    Giant { cell, first_sampled_run: runs[last][0].run, stride }
-}
-
-/// Cuts pages into reads of about so many bytes, but never between two that `belong_together`.
-fn reads(
-    pages: &[Input],
-    most_bytes: usize,
-    belong_together: impl Fn(&Input, &Input) -> bool,
-) -> impl Iterator<Item = &[Input]> {
-    let mut bytes = 0;
-    pages.chunk_by(move |last, next| {
-        bytes += last.address.extent.len as usize;
-        let goes_on = bytes < most_bytes || belong_together(last, next);
-        bytes *= usize::from(goes_on);
-        goes_on
-    })
 }

@@ -1,30 +1,30 @@
-//! Thins a giant cell, which is too large to hold.
+//! Thins a giant cell, of which not even the ids can be held.
 //!
 //! A cell often gets giant where paths fan out more often than they can pay for promotions. Then nearly all of them soon
 //! end, since the tree's writers can keep only so many going.
 //!
 //! The sweep first **surveys** the cell's ids, from the newest run back. It follows the paths to the pinned nodes, and to a
-//! sample of the newest nodes. Those include every path that many nodes share. Then it reads the pages with these
-//! paths again, and keeps them.
+//! sample of the newest nodes. Those include every path that many nodes share. The merge then reads the pages with
+//! these paths again, and keeps them.
 //!
 //! But a cell also gets giant where many long branches start close together. If those are too many for the sample or for
-//! the memory, the sweep gives up, and drops nothing.
+//! the memory, the sweep gives up, and the merge keeps the whole cell.
 
 use std::collections::{BTreeSet, VecDeque};
 
-use rootline_protocol::{NodeId, Payloads};
+use rootline_protocol::NodeId;
 use rustc_hash::FxHashSet;
 
-use super::forest::{Forest, Piece};
+use super::forest::Forest;
 use crate::Rules;
 use crate::base::id::mix;
-use crate::format::{Address, Outline, Page};
+use crate::format::{Address, Outline};
 use crate::label::Cell;
 
 /// With so many samples for each long branch, one such branch in 3,000 is missed.
 const SAMPLES_FOR_A_BRANCH: usize = 8;
-/// So many stays take about the memory of a node in a cell that is held whole.
-const STAYS_FOR_A_NODE: usize = 4;
+/// Of an id in a hash table.
+const END_BYTES: usize = 16;
 
 /// A giant cell.
 #[derive(Clone, Copy)]
@@ -74,11 +74,15 @@ pub struct Sweep {
     waiting: Vec<Walk>,
     kept_nodes: usize,
     long_branches: usize,
-    /// Each stay's last node that is to be kept, among others that are, and their pages.
-    ends: FxHashSet<NodeId>,
-    kept_pages: BTreeSet<Address>,
-    /// Of the nodes that it has put in the forest.
-    pub payloads: Payloads,
+    pub chosen: Chosen,
+}
+
+/// The nodes that are to be kept.
+#[derive(Default)]
+pub struct Chosen {
+    /// The last of them in each fragment, among others of them.
+    pub ends: FxHashSet<NodeId>,
+    pub pages: BTreeSet<Address>,
 }
 
 impl Sweep {
@@ -117,6 +121,7 @@ impl Sweep {
     /// Follows the paths through the run that has been surveyed. Once it has half of a giant, it begins none for a pin.
     pub fn end_run(&mut self, (run, merged_runs): (u16, u16), forest: &Forest, rules: &Rules) {
         let mut stays = std::mem::take(&mut self.stays);
+        stays.shrink_to_fit();
         stays.sort_unstable_by_key(|stay| stay.first);
         self.passed.push_front(Surveyed { is_merged: run < merged_runs, stays });
         // A path with one block in each run takes as many reads from those runs as from its blocks.
@@ -131,8 +136,7 @@ impl Sweep {
                 self.follow(Walk { next, is_from_sample: false, stays: 0 }, long);
             }
         }
-        let held = |passed: &VecDeque<Surveyed>| passed.iter().map(|run| run.stays.len()).sum::<usize>();
-        while self.passed.len() > 1 && held(&self.passed) > STAYS_FOR_A_NODE * rules.giant_nodes {
+        while self.passed.len() > 1 && self.memory_bytes() > rules.part_bytes / 2 {
             self.passed.pop_back();
         }
     }
@@ -148,8 +152,8 @@ impl Sweep {
             stay.kept = before.max((walk.next - stay.first) as u16 + 1);
             if run.is_merged && stay.kept > before {
                 self.kept_nodes += usize::from(stay.kept - before);
-                self.ends.insert(walk.next);
-                self.kept_pages.insert(self.pages[stay.page as usize]);
+                self.chosen.ends.insert(walk.next);
+                self.chosen.pages.insert(self.pages[stay.page as usize]);
                 walk.stays += 1;
                 self.long_branches += usize::from(walk.is_from_sample && walk.stays == long);
             }
@@ -163,32 +167,15 @@ impl Sweep {
 
     /// Whether the cell has more long branches than the sweep can find or hold.
     pub fn gives_up(&self, rules: &Rules) -> bool {
-        self.long_branches > rules.giant_tips / SAMPLES_FOR_A_BRANCH
-            || self.kept_nodes > rules.giant_nodes.max(rules.kept_nodes)
-            || self.payloads.byte_len() > rules.giant_bytes
+        self.long_branches > rules.giant_tips / SAMPLES_FOR_A_BRANCH || self.memory_bytes() > rules.part_bytes
     }
 
-    /// Returns the pages to [`Self::keep`] nodes from.
-    pub fn end_survey(&mut self) -> BTreeSet<Address> {
-        let Sweep { ends, kept_pages, .. } = std::mem::take(self);
-        self.ends = ends;
-        kept_pages
-    }
-
-    /// `None` if the page is malformed.
-    pub fn keep(&mut self, page: &Page, cell: Cell, forest: &mut Forest) -> Option<()> {
-        let outline = &page.outline;
-        for fragment in outline.fragments_of(cell) {
-            let Some(last) = fragment.nodes.clone().rfind(|&at| self.ends.contains(&outline.ids[at])) else {
-                continue;
-            };
-            let (kept, position) = (fragment.nodes.start..last + 1, self.payloads.len() as u32);
-            self.payloads.extend_from(page.payloads()?, kept.clone());
-            let (depth, parent, nodes) = (fragment.depth, fragment.parent, kept.len() as u32);
-            let piece = Piece { depth, parent, nodes, run: 0, holder: 0, position };
-            forest.push(piece, kept.map(|at| (outline.ids[at], outline.pinned[at])));
-        }
-        Some(())
+    /// Each stay of the run that is being surveyed may yet leave a walk waiting, or an end.
+    fn memory_bytes(&self) -> usize {
+        let passed = self.passed.iter().map(|run| run.stays.len()).sum::<usize>();
+        size_of::<Stay>() * (passed + 2 * self.stays.len())
+            + size_of::<Walk>() * (self.starts.len() + self.pinned.len() + self.waiting.len())
+            + END_BYTES * self.chosen.ends.len()
     }
 }
 

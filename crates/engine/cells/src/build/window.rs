@@ -1,12 +1,13 @@
 //! Sorts the blocks of a few seconds by cell. It holds their decoded nodes, and keeps all that are neither loose nor huge.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use itertools::Itertools;
 use rootline_protocol::{NodeId, Payload, Payloads};
 
 use super::forest::{Forest, Piece, Runs};
-use super::writer::{FileWriter, Holder};
+use super::writer::{FileWriter, Holder, Share};
 use crate::Rules;
 use crate::format::Written;
 use crate::label::{Cell, Labels, Loose};
@@ -16,6 +17,8 @@ use crate::stored::span::Form;
 
 /// Nodes are first dealt out by the top bits of their cells, so that each share is then sorted in the CPU's cache.
 const BUCKET_BITS: u32 = 9;
+/// A cell is cut into parts between its stays, so none is longer than a page.
+const MOST_STAY_NODES: u32 = 1 << 14;
 
 #[derive(Default)]
 struct Bucket {
@@ -34,12 +37,12 @@ struct Stay {
 
 pub struct Window {
     rules: Rules,
-    buckets: Vec<Bucket>,
+    buckets: Vec<Option<Box<Bucket>>>,
 }
 
 impl Window {
     pub fn new(rules: Rules) -> Self {
-        Window { rules, buckets: (0..1 << BUCKET_BITS).map(|_| Bucket::default()).collect() }
+        Window { rules, buckets: (0..1 << BUCKET_BITS).map(|_| None).collect() }
     }
 
     /// Adds the nodes of a block that are at these positions, which are those of the window's slots.
@@ -66,7 +69,8 @@ impl Window {
         held().all(|at| at - positions.start < payloads.len() || labels[at].loose.is_some()).then_some(())?;
         for at in held() {
             let (id, (depth, parent), label) = (first_id + at as u64, places[at], labels[at]);
-            let bucket = &mut self.buckets[label.cell.0 as usize >> (32 - BUCKET_BITS)];
+            let bucket =
+                &mut **self.buckets[label.cell.0 as usize >> (32 - BUCKET_BITS)].get_or_insert_default();
             if label.loose.is_some() || payload(at).as_bytes().len() > rules.huge_node_bytes {
                 // A merge sees one cell at a time, and would take the branch that ends above this stay for dead.
                 let is_in_run = |parent: &NodeId| {
@@ -84,6 +88,8 @@ impl Window {
                 stay.cell == label.cell
                     && stay.first_id + u64::from(stay.piece.nodes) == id
                     && parent == Some(id - 1)
+                    && stay.piece.nodes < MOST_STAY_NODES
+                    && stay.payload_bytes(&bucket.payloads) < rules.page_bytes
             };
             match bucket.stays.last_mut() {
                 Some(stay) if follows(stay) => stay.piece.nodes += 1,
@@ -101,11 +107,7 @@ impl Window {
 
     /// About what it holds. The caller must end a window well before this reaches 4 GiB.
     pub fn memory_bytes(&self) -> usize {
-        self.buckets.iter().map(Bucket::memory_bytes).sum()
-    }
-
-    pub fn finish(self) -> Written {
-        Window::divide(vec![self], 1).remove(0).finish()
+        self.buckets.iter().flatten().map(|bucket| bucket.memory_bytes()).sum()
     }
 
     /// Joins windows that were filled side by side, and cuts them into about so many equal ranges of cells.
@@ -114,14 +116,29 @@ impl Window {
         let buckets_each = (1 << BUCKET_BITS) / parts.next_power_of_two().min(1 << BUCKET_BITS);
         let mut windows = windows.into_iter().map(|window| window.buckets.into_iter()).collect_vec();
         let part = |_| {
-            let next_of_each = |_| windows.iter_mut().filter_map(Iterator::next).collect();
-            Part { rules, buckets: (0..buckets_each).map(next_of_each).collect() }
+            let next_of_each = |_| windows.iter_mut().filter_map(|window| Some(*window.next()??)).collect();
+            let (sorted, pins, last_cell) = Default::default();
+            Part { rules, buckets: (0..buckets_each).map(next_of_each).collect(), sorted, pins, last_cell }
         };
         (0..1 << BUCKET_BITS).step_by(buckets_each).map(part).collect()
     }
 }
 
+impl Stay {
+    fn positions(&self) -> Range<usize> {
+        self.piece.position as usize..(self.piece.position + self.piece.nodes) as usize
+    }
+
+    fn payload_bytes(&self, payloads: &Payloads) -> usize {
+        payloads.bytes_of(self.positions()).len()
+    }
+}
+
 impl Bucket {
+    fn writing_bytes(&self) -> usize {
+        FileWriter::bytes_for(self.pinned.len(), self.stays.len() + self.pins.len(), self.payloads.byte_len())
+    }
+
     fn memory_bytes(&self) -> usize {
         self.payloads.byte_len()
             + 5 * self.pinned.len()
@@ -130,11 +147,15 @@ impl Bucket {
     }
 }
 
-/// The nodes of a range of cells, which become one file.
+/// The nodes of a range of cells, which usually become one file.
 pub struct Part {
     rules: Rules,
-    /// Each bucket of the range, from each window.
-    buckets: Vec<Vec<Bucket>>,
+    /// Each bucket of the range that is still to be written, from each window.
+    buckets: VecDeque<Vec<Bucket>>,
+    /// What is left of the first of those. A stay goes by its cell, its holder and its place there.
+    sorted: VecDeque<(Cell, u32, u32)>,
+    pins: VecDeque<(Cell, NodeId)>,
+    last_cell: Option<Cell>,
 }
 
 impl Part {
@@ -142,33 +163,78 @@ impl Part {
         self.buckets.iter().flatten().map(Bucket::memory_bytes).sum()
     }
 
-    pub fn finish(self) -> Written {
-        let mut writer = FileWriter::new(self.rules, Form::ColumnsAndKinds, self.memory_bytes() / 2);
-        let (mut forest, mut sorted) = (Forest::default(), Vec::new());
-        for buckets in self.buckets {
-            for (holder, bucket) in (0u32..).zip(&buckets) {
-                sorted.extend(bucket.stays.iter().zip(0u32..).map(|(stay, at)| (stay.cell, holder, at)));
+    /// With so much `room`, each cell is written whole.
+    pub fn wanted_room(&self) -> usize {
+        let largest =
+            self.buckets.iter().map(|own| own.iter().map(Bucket::writing_bytes).sum::<usize>()).max();
+        largest.unwrap_or(0).div_ceil(3) * 4
+    }
+
+    pub fn is_written(&self) -> bool {
+        self.buckets.is_empty()
+    }
+
+    /// It takes about `room` besides the nodes: three quarters for a cell, and the rest for the file. The file also gets the
+    /// memory of each bucket that is done.
+    pub fn next_file(&mut self, room: usize) -> Written {
+        let (mut file_bytes, mut forest) = (room / 4, Forest::default());
+        let capacity = (self.memory_bytes() / 2).min(room + self.memory_bytes() - self.first_bytes());
+        let mut writer = FileWriter::new(self.rules, Form::ColumnsAndKinds, capacity);
+        let is_ample = self.wanted_room() <= room;
+        while !self.is_written() && (is_ample || writer.weight() <= file_bytes) {
+            if self.next_cell().is_none() {
+                self.sort_first();
             }
-            sorted.sort_unstable();
-            let pins =
-                buckets.iter().flat_map(|bucket| bucket.pins.iter().copied()).sorted_unstable().dedup();
-            let holders = buckets.iter().map(|bucket| Holder::Decoded(&bucket.payloads)).collect_vec();
-            let (mut sorted, mut pins) = (sorted.drain(..).peekable(), pins.peekable());
-            while let Some(cell) =
-                sorted.peek().map(|stay| stay.0).into_iter().chain(pins.peek().map(|pin| pin.0)).min()
-            {
-                forest.clear();
-                while let Some((_, holder, at)) = sorted.next_if(|stay| stay.0 == cell) {
-                    let Bucket { stays, pinned, .. } = &buckets[holder as usize];
-                    let Stay { first_id, piece, .. } = stays[at as usize];
-                    let pinned = &pinned[piece.position as usize..][..piece.nodes as usize];
-                    forest.push(Piece { holder, ..piece }, (first_id..).zip(pinned.iter().copied()));
-                }
-                forest.pins.extend(std::iter::from_fn(|| Some(pins.next_if(|pin| pin.0 == cell)?.1)));
-                forest.arrange(cell, Runs { merged: 1, all: 1 }, &self.rules);
-                writer.push(cell, &forest, &holders).expect("they are decoded already");
+            if let Some(cell) = self.next_cell() {
+                self.write_part(cell, room / 4 * 3, &mut forest, &mut writer);
+            }
+            if self.next_cell().is_none() {
+                file_bytes += self.first_bytes();
+                self.buckets.pop_front();
             }
         }
         writer.finish()
+    }
+
+    fn first_bytes(&self) -> usize {
+        self.buckets.front().into_iter().flatten().map(Bucket::memory_bytes).sum()
+    }
+
+    fn next_cell(&self) -> Option<Cell> {
+        self.sorted.front().map(|stay| stay.0).into_iter().chain(self.pins.front().map(|pin| pin.0)).min()
+    }
+
+    fn sort_first(&mut self) {
+        for (holder, bucket) in (0u32..).zip(&self.buckets[0]) {
+            self.sorted.extend(bucket.stays.iter().zip(0u32..).map(|(stay, at)| (stay.cell, holder, at)));
+        }
+        self.sorted.make_contiguous().sort_unstable();
+        let pins = self.buckets[0].iter().flat_map(|bucket| bucket.pins.iter().copied());
+        self.pins.extend(pins.sorted_unstable().dedup());
+    }
+
+    /// The oldest of the cell's nodes that are left, and then its pins, as far as they fit.
+    fn write_part(&mut self, cell: Cell, most_bytes: usize, forest: &mut Forest, writer: &mut FileWriter) {
+        let (buckets, mut bytes) = (&self.buckets[0], 0);
+        forest.clear();
+        while bytes <= most_bytes
+            && let Some((_, holder, at)) = self.sorted.pop_front_if(|stay| stay.0 == cell)
+        {
+            let Bucket { stays, pinned, payloads, .. } = &buckets[holder as usize];
+            let (stay, pinned) = (&stays[at as usize], &pinned[stays[at as usize].positions()]);
+            forest.push(Piece { holder, ..stay.piece }, (stay.first_id..).zip(pinned.iter().copied()));
+            bytes += FileWriter::bytes_for(pinned.len(), 1, stay.payload_bytes(payloads));
+        }
+        while bytes <= most_bytes
+            && let Some((_, id)) = self.pins.pop_front_if(|pin| pin.0 == cell)
+        {
+            forest.pins.push(id);
+            bytes += FileWriter::bytes_for(0, 1, 0);
+        }
+        let is_whole = self.last_cell.replace(cell) != Some(cell) && self.next_cell() != Some(cell);
+        let holders = buckets.iter().map(|bucket| Holder::Decoded(&bucket.payloads)).collect_vec();
+        forest.arrange(cell, Runs::ONE, &self.rules);
+        let share = if is_whole { Share::Whole } else { Share::Part };
+        writer.push((cell, share), forest, &holders).expect("they are decoded already");
     }
 }

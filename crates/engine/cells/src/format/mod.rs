@@ -8,7 +8,7 @@
 //! heaviest child, so a path passes through few of them. Chains lie in **pages**, parents before their children.
 //!
 //! A **bushy** cell has several pages of side branches. Its **routes** say which pages hold the path to each node. Other
-//! cells are simply read whole. The **index** says where the pages and the routes of each cell are.
+//! cells are simply read whole, unless they were written in parts. The **index** says where the pages and the routes of each cell are.
 
 mod describe;
 mod index;
@@ -21,7 +21,7 @@ pub use index::{CopyFrames, Index, PageFence, RouteFence};
 pub(crate) use page::Body;
 pub use page::{Fragment, Outline, Page};
 use rootline_protocol::NodeId;
-pub(crate) use routes::RouteWriter;
+pub(crate) use routes::{Leg, RouteWriter};
 pub use routes::{Route, Routes};
 
 use crate::base::wire::{Reader, Writer};
@@ -61,7 +61,7 @@ impl File<'_> {
 /// Says where it has put the bytes.
 pub(crate) fn append(file: &mut Vec<u8>, bytes: &[u8]) -> Extent {
     file.extend_from_slice(bytes);
-    let end = u32::try_from(file.len()).expect("a job's range of cells is under 4 GiB");
+    let end = u32::try_from(file.len()).expect("a job ends a file well before 4 GiB");
     Extent { start: end - bytes.len() as u32, len: bytes.len() as u32 }
 }
 

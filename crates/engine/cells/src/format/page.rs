@@ -67,7 +67,7 @@ impl Outline {
     }
 
     /// Its first cell and its last, unless it is empty.
-    fn cells(&self) -> Option<(Cell, Cell)> {
+    pub(crate) fn cells(&self) -> Option<(Cell, Cell)> {
         let cells =
             self.fragments.iter().map(|fragment| fragment.cell).chain(self.pins.iter().map(|pin| pin.0));
         cells.clone().min().zip(cells.max())
@@ -239,6 +239,12 @@ impl Page {
             _ => 0,
         };
         Some(self.outline.memory_bytes() + size_of::<u32>() * self.outline.ids.len() + payloads)
+    }
+
+    /// The same with those of a whole copy, which its head states.
+    pub fn whole_decoded_bytes(&self) -> Option<usize> {
+        let Body::Copy([head, ..]) = &self.body else { return self.decoded_bytes() };
+        Some(self.decoded_bytes()? + SpanHead::decode(head)?.contents.bytes)
     }
 
     /// Every node's key and events, unless only a copy's outline was read. They are decoded once.

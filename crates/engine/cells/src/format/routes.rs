@@ -71,52 +71,82 @@ impl Routes {
     }
 }
 
-/// Takes a cell's routes in any order.
+/// A part of a route: a chain's pages, up to a node of that chain.
+#[derive(Clone, Copy)]
+pub(crate) struct Leg {
+    /// As [`RouteWriter::push_chain`] has numbered it.
+    pub chain: u32,
+    pub last_page: u32,
+}
+
+struct Chain {
+    first_page: u32,
+    /// That of its parent, if the file has it.
+    above: Option<Leg>,
+    /// The depth and the parent of its route's highest node.
+    top: (u32, Option<NodeId>),
+}
+
+/// Takes a cell's routes in any order. It holds only the first leg of each, however many they have.
 #[derive(Default)]
 pub(crate) struct RouteWriter {
-    rows: Vec<Row>,
-    bytes: Vec<u8>,
-    route: Vec<u8>,
+    chains: Vec<Chain>,
+    /// Each first id, with the count of consecutive ids.
+    rows: Vec<(NodeId, u32, Leg)>,
 }
 
 impl RouteWriter {
-    /// `depth` and `parent` are those of the route's highest node.
-    pub fn push(
-        &mut self,
-        ids: Range<NodeId>,
-        (depth, parent): (u32, Option<NodeId>),
-        pages: impl Iterator<Item = RangeInclusive<u32>>,
-    ) {
-        self.route.clear();
-        self.route.number(depth);
-        if let Some(parent) = parent {
-            put_id(&mut self.route, parent, ids.start);
-        }
-        for pages in pages {
-            self.route.number(*pages.end());
-            self.route.number(pages.end() - pages.start());
-        }
-        self.rows.push(Row {
-            first: ids.start,
-            nodes: (ids.end - ids.start) as u32,
-            route: self.bytes.len() as u32,
-        });
-        self.bytes.field(&self.route);
+    pub fn chains(&self) -> u32 {
+        self.chains.len() as u32
     }
 
-    /// Hands over each page with its ids.
-    pub fn finish(mut self, page_bytes: usize, mut take: impl FnMut(RangeInclusive<NodeId>, Vec<u8>)) {
-        self.rows.sort_unstable_by_key(|row| row.first);
-        let mut rows = self.rows.iter().peekable();
-        while let Some(&&Row { first, .. }) = rows.peek() {
-            let (mut plain, mut near, mut last) = (Vec::with_capacity(page_bytes + 64), 0, first);
-            while let Some(row) = rows.next_if(|_| plain.len() < page_bytes) {
-                put_id(&mut plain, row.first, std::mem::replace(&mut near, row.first));
-                plain.number(row.nodes);
-                plain.field(Reader(&self.bytes[row.route as usize..]).field().expect("it was written here"));
-                last = row.first + u64::from(row.nodes) - 1;
+    /// `first` is the depth and the parent of its first node. Chains are numbered from 0, and follow those above them.
+    pub fn push_chain(&mut self, first_page: u32, first: (u32, Option<NodeId>), above: Option<Leg>) {
+        let top = above.map_or(first, |above| self.chains[above.chain as usize].top);
+        self.chains.push(Chain { first_page, above, top });
+    }
+
+    pub fn push(&mut self, ids: Range<NodeId>, leg: Leg) {
+        self.rows.push((ids.start, (ids.end - ids.start) as u32, leg));
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        size_of_val(&self.chains[..]) + size_of_val(&self.rows[..])
+    }
+
+    /// Hands over each page with its ids. `base` is the first page that may hold the cell.
+    pub fn finish(
+        mut self,
+        base: u32,
+        page_bytes: usize,
+        mut take: impl FnMut(RangeInclusive<NodeId>, Vec<u8>),
+    ) {
+        self.rows.sort_unstable_by_key(|row| row.0);
+        let (mut rows, mut route) = (self.rows.iter().peekable(), Vec::new());
+        while let Some(&&(start, ..)) = rows.peek() {
+            let (mut plain, mut near, mut last) = (Vec::with_capacity(page_bytes + 64), 0, start);
+            while let Some(&(first, nodes, leg)) = rows.next_if(|_| plain.len() < page_bytes) {
+                put_id(&mut plain, first, std::mem::replace(&mut near, first));
+                plain.number(nodes);
+                route.clear();
+                self.put_route(&mut route, (first, leg), base);
+                plain.field(&route);
+                last = first + u64::from(nodes) - 1;
             }
-            take(first..=last, frame(compress(&plain)));
+            take(start..=last, frame(compress(&plain)));
+        }
+    }
+
+    fn put_route(&self, route: &mut Vec<u8>, (first, leg): (NodeId, Leg), base: u32) {
+        let chain = |leg: &Leg| &self.chains[leg.chain as usize];
+        let (depth, parent) = chain(&leg).top;
+        route.number(depth);
+        if let Some(parent) = parent {
+            put_id(route, parent, first);
+        }
+        for leg in std::iter::successors(Some(leg), |leg| chain(leg).above) {
+            route.number(leg.last_page - base);
+            route.number(leg.last_page - chain(&leg).first_page);
         }
     }
 }

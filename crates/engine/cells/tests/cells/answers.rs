@@ -1,5 +1,7 @@
 //! Whatever the tree, the rules and the damage, a path is right.
 
+use std::collections::VecDeque;
+
 use bytes::Bytes;
 use itertools::Itertools;
 use rand::Rng;
@@ -9,7 +11,7 @@ use rootline_engine_base::format::block::Block;
 use rootline_engine_base::format::span::Form;
 use rootline_engine_base::skiptree::{Ancestry, Topology};
 use rootline_engine_cells::Rules;
-use rootline_engine_cells::build::{Damaged, Merge, Plan, Window};
+use rootline_engine_cells::build::{Failure, Merge, Plan, Window};
 use rootline_engine_cells::format::{Index, Page, Routes, Written};
 use rootline_engine_cells::label::{Cell, Labels};
 use rootline_protocol::Payloads;
@@ -28,7 +30,9 @@ fn varied(seed: u64) -> Grower {
         dead_end_blocks: rng.random_range(1..8),
         giant_nodes: *[10, 200, usize::MAX].choose(rng).unwrap(),
         giant_tips: rng.random_range(1..30),
-        step_bytes: *[1, 4000, 1 << 20].choose(rng).unwrap(),
+        read_bytes: *[1, 4000, 1 << 20].choose(rng).unwrap(),
+        part_bytes: *[400_000, 1 << 30].choose(rng).unwrap(),
+        file_bytes: *[1000, 20_000, 1 << 30].choose(rng).unwrap(),
         ..tree.log.rules
     };
     (tree.keyed, tree.crashing) = (*[0.0, 0.02, 1.0].choose(rng).unwrap(), 0.01);
@@ -61,7 +65,8 @@ fn every_path_is_that_of_a_plain_walk() {
 fn merges_that_drop_nothing_leave_only_loose_stays_to_the_blocks() {
     for seed in 0..60 {
         let mut tree = varied(seed);
-        tree.log.rules = Rules { dead_end_blocks: 0, giant_nodes: usize::MAX, ..tree.log.rules };
+        tree.log.rules =
+            Rules { dead_end_blocks: 0, giant_nodes: usize::MAX, part_bytes: 1 << 30, ..tree.log.rules };
         for _ in 0..25 {
             tree.grow_at_random();
             tree.tick();
@@ -93,7 +98,7 @@ fn a_window_passes_over_the_gaps_of_a_pruned_block() {
     let (mut window, topology) = (Window::new(rules), &block.head.topology);
     assert_eq!(window.add((topology, &labels, &block.body_frame[1..]), 0..4, |_| false), None);
     window.add((topology, &labels, &block.body_frame), 0..4, |_| false).unwrap();
-    let Written { bytes, index, .. } = window.finish();
+    let Written { bytes, index, .. } = Window::divide(vec![window], 1)[0].next_file(usize::MAX / 2);
     let page = Page::open(&index.pages[0].extent.within(&bytes, 0).unwrap()).unwrap();
     assert_eq!(page.outline.ids, [10, 13]);
     assert_eq!(page.payloads().unwrap().get(1).key(), Some("leaf"));
@@ -115,17 +120,17 @@ fn a_merge_names_the_page_that_is_damaged() {
     let mut tree = bushy();
     tree.rollout(1, None);
     let runs = tree.runs.tiers[0].iter().map(|run| tree.runs.files_of(run).collect()).collect();
-    let plan = Plan { runs, ahead: 0, cells: Cell(0)..=Cell(u32::MAX), copies: Form::Rows };
+    let plan =
+        Plan { runs, ahead: 0, cells: Cell(0)..=Cell(u32::MAX), partly_seen: [].into(), copies: Form::Rows };
     for giant_nodes in [0, usize::MAX] {
-        let mut merge = Merge::new(&plan, Rules { giant_nodes, ..tree.log.rules });
-        assert_eq!(merge.has_giant(), giant_nodes == 0);
-        while merge.wants().unwrap().is_empty() {
-            merge.take(&[]).unwrap();
-        }
-        let addresses = merge.wants().unwrap();
-        let mut frames = addresses.iter().map(|&address| tree.runs.read(address)).collect_vec();
-        frames[1] = frames[1].slice(1..);
-        assert_eq!(merge.take(&frames), Err(Damaged(addresses[1])));
+        let rules = Rules { giant_nodes, ..tree.log.rules };
+        assert_eq!(plan.has_giant(&rules), giant_nodes == 0);
+        let (mut merge, mut pages) = (Merge::new(&plan, rules), VecDeque::new());
+        merge.advance(&mut pages).unwrap();
+        let addresses = merge.wants(0).concat();
+        pages.extend(addresses.iter().map(|&address| (address, tree.runs.read(address))));
+        pages[1].1 = pages[1].1.slice(1..);
+        assert_eq!(merge.advance(&mut pages).err(), Some(Failure::Damaged(addresses[1])));
     }
 }
 

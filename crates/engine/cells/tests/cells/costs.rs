@@ -5,6 +5,7 @@ use rand::seq::IndexedRandom;
 use rootline_engine_base::format::span::Form;
 use rootline_engine_base::skiptree::Link;
 use rootline_engine_cells::Rules;
+use rootline_engine_cells::format::{RouteFence, Routes};
 use rootline_engine_cells::label::Cell;
 
 use crate::trees::{Grower, small_rules};
@@ -76,7 +77,7 @@ fn a_giant_cell_is_merged_in_small_reads_and_keeps_its_trunk() {
     }
     let work = tree.runs.merge(0, 1, &[], Form::Rows, rules);
     assert_eq!((work.kept, tree.ask(tip.unwrap()).blocks), (8 * 3, 0));
-    assert!(work.most_held < 3 * rules.step_bytes && work.read > 30 * rules.step_bytes);
+    assert!(work.most_held < 3 * rules.read_bytes && work.read > 30 * rules.read_bytes);
 }
 
 /// Lineages from one root, each of which gains a block five times in each of nine windows. Returns their tips.
@@ -103,6 +104,40 @@ fn a_giant_cell_keeps_its_long_branches_however_many_they_are() {
         let tips = grow_side_by_side(&mut tree, lineages, 0);
         tree.runs.merge(0, 2, &[], Form::Rows, rules);
         assert!(tips.iter().all(|&tip| tree.ask(tip).blocks == 0), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_cell_that_does_not_fit_is_written_in_parts_and_loses_the_same_dead_ends() {
+    let kept = |part_bytes: usize| {
+        let rules = Rules { top_level: 30, part_bytes, file_bytes: part_bytes / 40, ..small_rules(5) };
+        let mut tree = Grower::new(Rules { part_bytes: 1 << 30, ..rules });
+        let tips = grow_side_by_side(&mut tree, 20, 3);
+        tree.runs.tiers[0].pop();
+        let work = tree.runs.merge(0, 1, &[], Form::Rows, rules);
+        assert!(tips.iter().all(|&tip| tree.ask(tip).blocks == 0));
+        (work.kept, tree.runs.tiers[1][0].files.len())
+    };
+    let ((of_whole, 1), (of_parts, 2..)) = (kept(1 << 30), kept(400_000)) else { panic!("it is not cut") };
+    assert_eq!(of_whole, of_parts);
+}
+
+#[test]
+fn the_routes_of_forks_in_lockstep_grow_no_faster_than_their_nodes() {
+    for main_is_first in [true, false] {
+        let mut tree = Grower::new(Rules { top_level: 60, route_page_bytes: 4096, ..small_rules(1) });
+        let mut tips = vec![tree.rollout(1, None)];
+        for _ in 0..200 {
+            let parent =
+                |at: usize| if main_is_first { at.saturating_sub(1) } else { at.min(tips.len() - 1) };
+            tips = tree.append(tips.len() + 1, |at, _, _| Some(tips[parent(at)]));
+        }
+        tree.window();
+        let file = tree.runs.files_of(&tree.runs.tiers[0][0]).exactly_one().ok().unwrap();
+        let open = |fence: &RouteFence| Routes::open(&tree.runs.read(file.address(fence.extent))).unwrap();
+        let routes = file.index.routes.iter().map(open).collect_vec();
+        let legs = |&id| routes.iter().find_map(|routes| routes.to(id)).unwrap().pages.len();
+        assert!(tips.iter().map(legs).max() <= Some(3));
     }
 }
 

@@ -30,7 +30,7 @@ pub fn small_rules(seed: u64) -> Rules {
         copied_chain: 12,
         route_page_bytes: 128,
         giant_nodes: usize::MAX,
-        step_bytes: 4000,
+        read_bytes: 4000,
         ..Rules::new(Levels { salt: seed })
     }
 }

@@ -1,5 +1,8 @@
 //! Makes rows from the heads of blocks. A row is its top's exit, and then the row of the cell that the top is in.
 
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -20,26 +23,39 @@ use crate::span::usable;
 use crate::{labels, place};
 
 const TOPS_IN_FLIGHT: usize = 256;
+const ROWS_IN_A_LOOKUP: usize = 1024;
 /// A path that has left so many cells with no end for a row in sight gets none.
 const MOST_EXITS: usize = 2048;
 
 pub struct Made {
     /// In the order of their keys.
     pub rows: Vec<SpineRow>,
-    /// The tops that got no row, since blocks of their paths are damaged.
+    /// The tops that got no row, since blocks of their paths are damaged or the memory was full.
     pub put_off: Vec<Link>,
 }
 
-/// The rows that these tops and those above them still lack.
+/// The rows that these tops and those above them still lack. It begins no further top once it holds `most_bytes`.
 #[boxed]
-pub async fn rows_for(tree: &Tree, manifest: &RunsManifest, tops: &[Link]) -> Result<Made> {
+pub async fn rows_for(
+    tree: &Tree,
+    manifest: &RunsManifest,
+    tops: &[Link],
+    most_bytes: usize,
+) -> Result<Made> {
     let began = tokio::time::Instant::now();
     let cells = tops.iter().map(|top| Cell::under(top.id)).collect_vec();
-    let stored = rows(tree, manifest, &cells, &Trace::default()).await?;
-    let lacking = tops.iter().zip(stored).filter(|(_, row)| row.is_none()).map(|(top, _)| *top).sorted();
-    let job =
-        &Job { tree, manifest, rules: labels::rules(tree), hops: Mutex::default(), made: Mutex::default() };
+    let mut lacking = Vec::new();
+    for (tops, cells) in tops.chunks(ROWS_IN_A_LOOKUP).zip(cells.chunks(ROWS_IN_A_LOOKUP)) {
+        let stored = rows(tree, manifest, cells, &Trace::default()).await?;
+        lacking.extend(tops.iter().zip(stored).filter(|(_, row)| row.is_none()).map(|(top, _)| *top));
+    }
+    lacking.sort();
+    let (hops, made, exits) = Default::default();
+    let job = &Job { tree, manifest, rules: labels::rules(tree), hops, made, exits };
     let build = |top: Link| async move {
+        if job.memory_bytes() > most_bytes {
+            return Ok(Err(top));
+        }
         // A store that has gone back may have lost the top for good.
         let rows = async {
             if tree.head(top.id, &Trace::default()).await?.is_some() {
@@ -69,9 +85,16 @@ struct Job<'a> {
     /// Each exit that was met, with the next one.
     hops: Mutex<FxHashMap<NodeId, (Exit, Option<Link>)>>,
     made: Mutex<FxHashSet<Cell>>,
+    /// In the rows that it has made.
+    exits: AtomicUsize,
 }
 
 impl Job<'_> {
+    /// The rows exist twice while they are stored, and a hash table has room to spare.
+    fn memory_bytes(&self) -> usize {
+        2 * size_of::<Exit>() * (self.exits.load(Relaxed) + self.hops.lock().len())
+    }
+
     /// The top's row, and those that it has found lacking on the way up.
     async fn rows(&self, top: Link) -> Result<Vec<SpineRow>> {
         let tower = labels::whole_ancestry(self.tree, top.id, &Trace::default()).await?.tower;
@@ -95,6 +118,7 @@ impl Job<'_> {
         }
         let mut made = self.made.lock();
         lacking.retain(|&(cell, _)| exits.len() <= MOST_EXITS && made.insert(cell));
+        self.exits.fetch_add(lacking.iter().map(|(_, at)| exits.len() - at).sum(), Relaxed);
         let row = |(cell, at): (Cell, usize)| SpineRow {
             cell: cell.0,
             exits: exits[at..].to_vec(),

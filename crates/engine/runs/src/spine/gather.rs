@@ -8,8 +8,8 @@ use futures::future::try_join_all;
 use itertools::Itertools;
 use rootline_protocol::{Keys, NodeId, Payloads, Result};
 
-use crate::base::Trace;
 use crate::base::fault::{Outcome, broken_links};
+use crate::base::{Budget, Reservation, Trace};
 use crate::catalog::Tree;
 use crate::cells::label::Cell;
 use crate::climber::{Climbed, Climber, PagePiece, Purpose, Wishes};
@@ -22,8 +22,6 @@ use crate::skiptree::Link;
 use crate::span::{FrameName, usable};
 use crate::store::Cache;
 
-/// Of one stretch's payloads.
-pub const MOST_BYTES: usize = 24 << 20;
 /// For one exit. With more, a window is probably still to come.
 const MOST_BLOCKS: usize = 16;
 
@@ -38,6 +36,10 @@ pub struct Gatherer<'a> {
     manifest: Arc<RunsManifest>,
     frames: Arc<Cache<Key>>,
     reader: Reader<Key>,
+    /// Of one stretch's payloads.
+    most_bytes: usize,
+    /// For the pages and blocks that are being decoded.
+    decoding: Budget,
 }
 
 /// Each is the parent of the next.
@@ -48,11 +50,18 @@ struct Nodes {
 }
 
 impl<'a> Gatherer<'a> {
-    pub fn new(tree: &'a Tree, manifest: &RunsManifest) -> Self {
-        let (runtime, bytes) = (&tree.storage.runtime, MOST_BYTES as u64);
+    pub fn new(tree: &'a Tree, manifest: &RunsManifest, most_bytes: usize) -> Self {
+        let (runtime, bytes) = (&tree.storage.runtime, most_bytes as u64);
         let frames = Arc::new(Cache::new(bytes, runtime.clone()));
         let reader = Reader::new(frames.clone(), Cache::new(bytes, runtime.clone()), 2 * bytes);
-        Gatherer { tree, manifest: manifest.clone().into(), frames, reader }
+        Gatherer {
+            tree,
+            manifest: manifest.clone().into(),
+            frames,
+            reader,
+            most_bytes,
+            decoding: Budget::new(bytes),
+        }
     }
 
     /// The path from below `above` down to the first exit, proven to join up. `None` if it is damaged, scattered or too large.
@@ -92,7 +101,7 @@ impl<'a> Gatherer<'a> {
         let (mut climber, rules) =
             (Climber::new(self.manifest.clone(), self.reader.hold(tree)), labels::rules(tree));
         let (mut all, mut next, mut blocks) = (Vec::new(), Some(exit.node), 0);
-        let fits = |nodes: &Nodes| bytes.fetch_add(nodes.payloads.byte_len(), Relaxed) < MOST_BYTES;
+        let fits = |nodes: &Nodes| bytes.fetch_add(nodes.payloads.byte_len(), Relaxed) < self.most_bytes;
         while let Some(node) = next.filter(|node| node.depth >= least) {
             let climb = |cell| {
                 let cached = |at| self.reader.cached(tree, at);
@@ -110,13 +119,13 @@ impl<'a> Gatherer<'a> {
             blocks += usize::from(pieces.is_empty());
             let mut end = node.depth + 1;
             for piece in pieces.iter().map(Some).pad_using(1, |_| None) {
-                let mut nodes = match piece {
-                    Some(piece) => self.in_page(piece).await?,
-                    None => self.in_block(node).await?,
+                let nodes = match piece {
+                    Some(piece) => self.in_page(piece, bytes).await?,
+                    None => self.in_block(node, bytes).await?,
                 };
-                if blocks > MOST_BLOCKS || !fits(&nodes) {
+                let Some(mut nodes) = nodes.filter(|nodes| blocks <= MOST_BLOCKS && fits(nodes)) else {
                     return Ok(None);
-                }
+                };
                 nodes.keep_last((end - least) as usize);
                 end -= nodes.ids.len() as u32;
                 next = nodes.parent.zip(end.checked_sub(1)).map(|(id, depth)| Link { depth, id });
@@ -126,14 +135,23 @@ impl<'a> Gatherer<'a> {
         Ok(Some(all))
     }
 
-    async fn in_page(&self, PagePiece { page, depths, position, parent }: &PagePiece) -> Outcome<Nodes> {
+    /// `None` if these bytes are too many to decode, or the stretch has `gathered` too many meanwhile.
+    async fn room_for(&self, bytes: usize, gathered: &AtomicUsize) -> Option<Reservation> {
+        let room = (bytes <= self.most_bytes).then(|| self.decoding.reserve(bytes as u64))?.await;
+        (gathered.load(Relaxed) < self.most_bytes).then_some(room)
+    }
+
+    async fn in_page(&self, piece: &PagePiece, gathered: &AtomicUsize) -> Outcome<Option<Nodes>> {
+        let PagePiece { page, depths, position, parent } = piece;
+        let bytes = page.span.as_ref().map_or(page.place.bytes, |span| span.head.contents.bytes);
+        let Some(_room) = self.room_for(bytes, gathered).await else { return Ok(None) };
         let (storage, trace, mut payloads) = (&self.tree.storage, &Trace::default(), Payloads::default());
         let positions = *position as usize..*position as usize + depths.len();
         let ids = if let Some(span) = page.span.clone() {
             let read = |place| FrameName(span.folder, place).read(&self.frames, &storage.store, trace);
             let body = read(span.body).await?;
             let keys = try_join_all(span.keys(Keys::All).map(read)).await?.pop();
-            let (bytes, damaged) = (span.head.contents.bytes, span.damaged());
+            let damaged = span.damaged();
             let rows = storage.runtime.compute(bytes, move || span.head.all_rows(&body, keys.as_ref())).await;
             let rows = rows.filter(|rows| rows.ids.len() >= positions.end).ok_or(damaged)?;
             payloads.extend_from(&rows.payloads, positions.clone());
@@ -143,20 +161,21 @@ impl<'a> Gatherer<'a> {
             payloads.extend_from(decoded.payloads(), positions.clone());
             page.page.outline.ids[positions].to_vec()
         };
-        Ok(Nodes { parent: *parent, ids, payloads })
+        Ok(Some(Nodes { parent: *parent, ids, payloads }))
     }
 
     /// The stay that ends at this node, as far as one body has it.
-    async fn in_block(&self, node: Link) -> Outcome<Nodes> {
+    async fn in_block(&self, node: Link, gathered: &AtomicUsize) -> Outcome<Option<Nodes>> {
         let (tree, trace, broken) = (self.tree, &Trace::default(), || broken_links(node.id));
         let head = tree.head(node.id, trace).await?.ok_or_else(broken)?;
         let (entry, stay) = head.topology.follow(node).ok_or_else(broken)?;
+        let Some(_room) = self.room_for(head.contents.bytes, gathered).await else { return Ok(None) };
         let body = tree.partition_of(node.id, trace).await?.body(node.id, BodyPart::Whole, trace).await?;
         let (before, ids): (Vec<_>, Vec<_>) = stay.iter().partition(|&id| id < body.ids.start);
         let (first, mut payloads) = (body.ids.start, Payloads::default());
         let all = tree.storage.runtime.compute(head.contents.bytes, move || body.decode()).await?;
         ids.iter().for_each(|id| payloads.push_payload(all.get((id - first) as usize)));
-        Ok(Nodes { parent: before.last().copied().or(entry.parent()), ids, payloads })
+        Ok(Some(Nodes { parent: before.last().copied().or(entry.parent()), ids, payloads }))
     }
 }
 

@@ -15,7 +15,7 @@ use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::Result;
 
-use super::gather::{Gatherer, MOST_BYTES};
+use super::gather::Gatherer;
 use super::{Made, rows, rows_for};
 use crate::base::Trace;
 use crate::catalog::Tree;
@@ -25,15 +25,16 @@ use crate::cells::format::{CopyFrames, PageFence};
 use crate::cells::label::Cell;
 use crate::format::cell_runs::RunsManifest;
 use crate::format::spine::{Exit, SpineRow, TrunkPage};
-use crate::labels;
 use crate::lsm::table::Writer;
 use crate::skiptree::Link;
 
 /// The rest wait for the next job, so that new rows do not wait long.
 const MOST_TRUNKS: usize = 128;
 const TRUNKS_IN_FLIGHT: usize = 4;
-/// With the gatherer's caches. A trunk's nodes exist twice while it is made.
-pub const TRUNK_JOB_BYTES: u64 = ((2 * TRUNKS_IN_FLIGHT + 2) * MOST_BYTES) as u64;
+/// A job's memory holds so many trunks' nodes. They exist twice while a trunk is made, and the gatherer has two caches.
+const TRUNKS_IN_MEMORY: usize = 2 * TRUNKS_IN_FLIGHT + 2;
+/// With more, a job has no use for it.
+pub const TRUNK_JOB_BYTES: u64 = TRUNKS_IN_MEMORY as u64 * (24 << 20);
 
 /// A row, and whether the spine lacks it as it is.
 struct Draft {
@@ -41,17 +42,16 @@ struct Draft {
     is_new: bool,
 }
 
-/// The rows that these tops lack, and those that trunks now shorten, in the order of their keys. With each new trunk's size.
+/// The rows that the waiting tops lack, and those that trunks now shorten, in the order of their keys. With each new trunk's size.
 #[boxed]
 pub async fn rows_with_trunks(
     tree: &Tree,
     manifest: &RunsManifest,
-    tops: &[Link],
+    (rules, most_bytes): (Rules, usize),
     writer: &Writer,
 ) -> Result<(Made, Vec<u64>)> {
-    let rules = &labels::rules_of_jobs(tree);
-    let mut drafts = BTreeMap::new();
-    let Made { rows, put_off } = rows_for(tree, manifest, tops).await?;
+    let (rules, tops, mut drafts) = (&rules, &manifest.tops, BTreeMap::new());
+    let Made { rows, put_off } = rows_for(tree, manifest, tops, most_bytes / 4).await?;
     for row in rows {
         drafts.insert(row.cell, Draft { row, is_new: true });
     }
@@ -87,7 +87,7 @@ pub async fn rows_with_trunks(
     // A trunk whose hash is another cell's would have no row to name it, and be made again and again.
     let has_room = |end: &Link, cell| drafts.get(&cell).is_none_or(|own: &Draft| own.row.top() == Some(*end));
     due.retain(|end, (row, _)| !trunks.contains_key(end) && has_room(end, row.cell));
-    let gatherer = &Gatherer::new(tree, manifest);
+    let gatherer = &Gatherer::new(tree, manifest, most_bytes / TRUNKS_IN_MEMORY);
     let copy = |(end, (row, exits)): (Link, (SpineRow, usize))| async move {
         let pages = write(gatherer, &row.exits[..exits], row.exits.get(exits), *rules, writer).await?;
         Result::<_>::Ok(pages.map(|pages| (end, row, pages)))

@@ -15,10 +15,11 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use super::progress::needs_no_runs;
-use super::root::{Output, Rows, RunJobs};
-use super::schedule::{Schedule, free_slots, merge_at_rest};
-use super::{behind_since_ms, history, merge, most_job_bytes, repair, retry, window};
+use super::root::{Output, Rows, RunJobs, Setback};
+use super::schedule::{Schedule, due_merge, free_slots, merge_at_rest};
+use super::{behind_since_ms, history, merge, most_job_bytes, repair, retry, rules_within, strikes, window};
 use crate::base::fault::Fault;
+use crate::base::metrics::tree_label;
 use crate::base::{Budget, Trace};
 use crate::catalog::Tree;
 use crate::cluster::Membership;
@@ -48,6 +49,8 @@ pub struct Builder {
     memory: Arc<Budget>,
     /// For the one window of history that this node sorts at a time.
     turns: Arc<Semaphore>,
+    /// For the one suspect that it runs at a time.
+    suspects: Arc<Semaphore>,
     /// By the id of each tree in work whose runs lag.
     behind: Mutex<BTreeMap<u64, Lag>>,
     /// Each is a tree's id and a file that a query could not read, until the manifest has it.
@@ -84,6 +87,7 @@ impl Builder {
             outbox,
             memory,
             turns: Semaphore::new(1).into(),
+            suspects: Semaphore::new(1).into(),
             behind: Mutex::default(),
             doubts: Mutex::default(),
         }
@@ -160,6 +164,12 @@ impl Builder {
     async fn survey(&self, tree: &Tree, taken_over: Option<u64>) -> Result<Survey> {
         let trace = &Trace::default();
         let (views, manifest) = tokio::try_join!(tree.manifests(), tree.runs_manifest.reload(trace))?;
+        let (given_up, label) =
+            (&tree.storage.metrics.tree_job_given_up_timestamp_seconds, tree_label(&tree.name));
+        match manifest.failing.given_up_ms {
+            0 => _ = given_up.remove(&label),
+            ms => _ = given_up.get_or_create(&label).set(ms as i64 / 1000),
+        }
         let mut revoked = Cow::Borrowed(&*manifest);
         if let Some(job) = taken_over {
             revoked.to_mut().jobs.claims.retain(|claim| claim.job != job);
@@ -205,34 +215,54 @@ impl Builder {
         let files = Files { storage: tree.storage.clone(), folder: Folder::Runs(tree.id), is_lossy: true };
         let writer = Writer::new(files, claim.job);
         async move {
-            match claim.work {
-                Work::DeleteSpans => {
-                    history::delete_spans(&tree, manifest.version).await.map(Output::SpansDeleted)
+            // A suspect keeps all the memory from the other jobs, and uses only some of it.
+            let (memory, _alone) = match strikes::suspicion(&manifest, &claim.work) {
+                Some(share) => {
+                    (Budget::new(memory.bytes() / share).into(), Some(memory.reserve(memory.bytes()).await))
                 }
-                Work::Window(slots) | Work::History(slots) => {
-                    window::run(&tree, &slots, &memory, &writer).await.map(Output::Window)
-                }
-                Work::Merge { inputs, cells } => {
-                    merge::run(&tree, &manifest, (&inputs, cells), &memory, &writer).await
-                }
-                Work::Rows => {
-                    let _memory = memory.reserve(spine::TRUNK_JOB_BYTES.min(memory.bytes() / 4)).await;
-                    let (spine::Made { rows, put_off }, trunk_bytes) =
-                        spine::rows_with_trunks(&tree, &manifest, &manifest.tops, &writer).await?;
-                    Ok(Output::Rows(Rows {
-                        run: writer.run(rows).await?,
-                        tops: manifest.tops,
-                        put_off,
-                        trunk_bytes,
-                    }))
-                }
-                Work::Retry => retry::run(&tree, &manifest, &memory, &writer).await.map(Output::Tried),
-                Work::Spine(merge) => {
-                    let (spine, settings) = (&manifest.spine, &tree.storage.settings.table);
-                    let _memory = memory.reserve(spine.merge_memory_bytes(&merge, settings)).await;
-                    Ok(Output::Spine(spine.merge(&merge, &writer).await?))
-                }
+                None => (memory, None),
+            };
+            let job = run(&tree, &manifest, claim.work, &memory, &writer);
+            if let Ok(output) = tree.storage.runtime.clone().contain(job.map(Ok)).await {
+                return output;
             }
+            tree.storage.metrics.job_failures.inc();
+            tokio::time::sleep(tree.storage.settings.window_interval).await;
+            Ok(Output::Failed { job: claim.job, setback: Setback::Panicked })
+        }
+    }
+}
+
+async fn run(
+    tree: &Arc<Tree>,
+    manifest: &RunsManifest,
+    work: Work,
+    memory: &Budget,
+    writer: &Writer,
+) -> Result<Output> {
+    match work {
+        Work::DeleteSpans => history::delete_spans(tree, manifest.version).await.map(Output::SpansDeleted),
+        Work::Window(slots) | Work::History(slots) => {
+            window::run(tree, &slots, memory, writer).await.map(Output::Window)
+        }
+        Work::Merge { inputs, cells } => merge::run(tree, manifest, (&inputs, cells), memory, writer).await,
+        Work::Rows => {
+            let bytes = spine::TRUNK_JOB_BYTES.min(most_job_bytes(memory) / 2);
+            let (_memory, rules) = (memory.reserve(bytes).await, rules_within(tree, memory));
+            let (spine::Made { rows, put_off }, trunk_bytes) =
+                spine::rows_with_trunks(tree, manifest, (rules, bytes as usize), writer).await?;
+            Ok(Output::Rows(Rows {
+                run: writer.run(rows).await?,
+                tops: manifest.tops.clone(),
+                put_off,
+                trunk_bytes,
+            }))
+        }
+        Work::Retry => retry::run(tree, manifest, memory, writer).await.map(Output::Tried),
+        Work::Spine(merge) => {
+            let (spine, settings) = (&manifest.spine, &tree.storage.settings.table);
+            let _memory = memory.reserve(spine.merge_memory_bytes(&merge, settings)).await;
+            Ok(Output::Spine(spine.merge(&merge, writer).await?))
         }
     }
 }
@@ -268,10 +298,13 @@ impl Planner<RunJobs> for Shift<'_> {
 
         let (roster, me) = (builder.membership.roster(), builder.membership.me.id);
         let light_interval = WAIT_FOR_A_TREE * builder.behind.lock().len() as u32;
+        let has_strikes = !manifest.failing.jobs.is_empty();
+        let suspect_turn = has_strikes.then(|| builder.suspects.clone().try_acquire_owned().ok()).flatten();
         let schedule = Schedule {
             settings,
             member: me,
             merges_at_once: builder.merges_at_once(tree),
+            has_turn_for_suspect: suspect_turn.is_some(),
             runs: &runs,
             is_far_behind,
             window_bytes: settings.runs.window_bytes.min(most_job_bytes(&builder.memory) / window::GROWTH),
@@ -303,10 +336,12 @@ impl Planner<RunJobs> for Shift<'_> {
                 && schedule.spine_merge(manifest).is_none()
         };
         let is_at_rest = has_no_jobs(&manifest) && schedule.until_due(&manifest).is_none();
-        if is_at_rest && !waits_for_turn && merge_at_rest(&manifest, settings).is_some() {
+        // Runs that were final may have left a merge due.
+        let unlisted = |now: &RunsManifest| due_merge(now, settings).or_else(|| merge_at_rest(now, settings));
+        if is_at_rest && !waits_for_turn && unlisted(&manifest).is_some() {
             let list = |now: &mut RunsManifest| {
                 let is_unchanged = now.runs == manifest.runs && now.jobs.claims.is_empty();
-                now.merges.extend(merge_at_rest(now, settings).filter(|_| is_unchanged));
+                now.merges.extend(unlisted(now).filter(|_| is_unchanged));
                 Ok(())
             };
             storage.store.swap(&Folder::Runs(tree.id).manifest(), list).await?;
@@ -315,12 +350,15 @@ impl Planner<RunJobs> for Shift<'_> {
             return Ok(None);
         }
         let next = |manifest: &RunsManifest| {
-            manifest.has_begun().then(|| schedule.next(manifest).or_else(|| for_history(manifest)))?
+            let for_history = || for_history(manifest).filter(|work| schedule.may_take(manifest, work));
+            manifest.has_begun().then(|| schedule.next(manifest).or_else(for_history))?
         };
-        let history_turn = Mutex::new(history_turn);
+        let (history_turn, suspect_turn) = (Mutex::new(history_turn), Mutex::new(suspect_turn));
         let start = |manifest: &RunsManifest, claim: Claim<Work>| {
             let turn = history_turn.lock().take_if(|_| matches!(claim.work, Work::History(_)));
-            builder.start(tree, manifest, claim).map(|output| (output, turn).0)
+            let suspect =
+                suspect_turn.lock().take_if(|_| strikes::suspicion(manifest, &claim.work).is_some());
+            builder.start(tree, manifest, claim).map(|output| (output, turn, suspect).0)
         };
         let compact = roster.serving().iter().filter(|member| member.role == Role::Compact);
         let stand_ins =

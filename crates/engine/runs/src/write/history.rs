@@ -21,6 +21,7 @@ use rootline_protocol::Result;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::sleep;
 
+use super::strikes;
 use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::catalog::Tree;
@@ -94,7 +95,9 @@ pub fn is_window_due(manifest: &RunsManifest, member: u64) -> bool {
 pub fn deletion(manifest: &RunsManifest) -> Option<Work> {
     let is_free = manifest.jobs.claims.iter().all(|claim| claim.work != Work::DeleteSpans);
     let is_done = manifest.merges.is_empty() && manifest.tops.is_empty();
-    (replaces_spans(manifest) && is_done && is_free).then_some(Work::DeleteSpans)
+    Some(Work::DeleteSpans).filter(|work| {
+        replaces_spans(manifest) && is_done && is_free && !strikes::is_given_up(manifest, work)
+    })
 }
 
 /// Where a window has found blocks damaged, the spans may have the only sound copy.

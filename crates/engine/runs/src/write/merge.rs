@@ -1,54 +1,49 @@
-//! The job that merges one range of cells. It streams: it reads a few steps ahead, and holds only those and its output.
+//! The job that merges one range of cells. It streams: it holds a few reads, one cell or a part of it, and one file.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
-use futures::{FutureExt, StreamExt, stream};
+use futures::{StreamExt, stream};
 use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::{Error, Result};
 
-use super::root::{Merged, Output};
-use super::{Stored, most_job_bytes};
+use super::root::{Merged, Output, Setback};
+use super::{Stored, most_job_bytes, rules_within};
 use crate::base::fault::{Fault, Outcome};
-use crate::base::{Budget, Trace};
+use crate::base::{Budget, Reservation, Trace};
 use crate::catalog::Tree;
 use crate::cells::Rules;
-use crate::cells::build::{Damaged, Merge, Plan};
+use crate::cells::build::{self, Merge, Plan, Progress};
 use crate::cells::format::{Address, File, Index, Written};
 use crate::cells::label::Cell;
 use crate::format::cell_runs::{CellFile, CellRun, RunsManifest};
 use crate::format::names::{FileKey, Folder};
 use crate::format::span::Form;
-use crate::labels::rules_of_jobs;
 use crate::lsm::table::Writer;
 use crate::skiptree::Link;
 use crate::spine;
 use crate::store::{BULK_GAP_BYTES, Fetched, neighbours};
 
-/// So many steps share their requests, which are then about as large as is useful.
-const STEPS_IN_A_READ: usize = 4;
 const READS_IN_FLIGHT: usize = 2;
-/// Pages take about so many times their bytes while they are decoded and arranged.
-const GROWTH: u64 = 8;
-/// Beside such a node's bytes, those of its place in a forest hardly count.
-const LARGE_NODE_BYTES: usize = 1024;
+/// No merge is held to less. The smallest node that the server starts has five times as much for one.
+const LEAST_BYTES: u64 = 2 << 20;
 /// A crowd leaves thousands of promoted cells in a job, and nearly all are dead ends. Each row takes a dozen reads.
 const MOST_PROMOTED_TOPS: usize = 32;
 
 enum Failure {
     /// The number of a file that is lost or damaged.
     Unreadable(u64),
-    /// A giant cell has too many long branches.
     TooLarge,
     Other(Error),
 }
 
-/// A run's files that have some of the job's cells, each by its number.
+/// A run's files that have some of the job's cells, each by its number. Only the fences of those cells' pages are kept.
 type Indexes = Vec<(u64, Index)>;
+type Pages = VecDeque<(Address, Bytes)>;
 
 #[boxed]
 pub async fn run(
@@ -58,30 +53,40 @@ pub async fn run(
     memory: &Budget,
     writer: &Writer,
 ) -> Result<Output> {
-    let cells = Cell(*cells.start())..=Cell(*cells.end());
+    let (cells, rules) = (Cell(*cells.start())..=Cell(*cells.end()), rules_within(tree, memory));
     let merged = async {
-        let (merge, bytes) = plan(tree, manifest, inputs, &cells, memory).await?;
-        let memory = memory.reserve(bytes).await;
-        let mut written = take_steps(tree, merge).await?;
-        let tops = worth_rows(std::mem::take(&mut written.tops), &rules_of_jobs(tree));
-        let stored = Stored::upload(writer, written).map(|stored| (stored, memory).0);
+        let (merge, mut reservation) = plan(tree, manifest, (inputs, &cells), rules, memory).await?;
+        let (mut stored, mut last) = write_files(tree, merge, writer).await?;
+        let tops = worth_rows(std::mem::take(&mut last.tops), &rules);
+        // The rows get the memory of the reads and of the cells.
+        let row_bytes = most_job_bytes(memory) / 16;
+        Budget::shrink(&mut reservation, last.bytes.len() as u64 + row_bytes);
         let rows = async {
-            let made = spine::rows_for(tree, manifest, &tops).await?;
+            let made = spine::rows_for(tree, manifest, &tops, row_bytes as usize).await?;
             Ok((writer.run(made.rows).await?, made.put_off))
         };
-        let (stored, (rows, put_off)) = try_join(stored, rows).await.map_err(Failure::Other)?;
+        let (last, (rows, put_off)) =
+            try_join(Stored::upload(writer, last), rows).await.map_err(Failure::Other)?;
+        stored.add(&last);
         Ok(Merged { stored, rows, put_off })
     };
-    match merged.await {
-        Ok(merged) => Ok(Output::Merged(merged)),
+    let setback = match merged.await {
+        Ok(merged) => return Ok(Output::Merged(merged)),
         Err(Failure::Unreadable(file)) => {
             // A store that hides every new file must not have runs made and forgotten at full speed.
             tokio::time::sleep(tree.storage.settings.window_interval).await;
-            Ok(Output::Unreadable(file))
+            Setback::Unreadable(file)
         }
-        Err(Failure::TooLarge) => Ok(Output::TooLarge),
-        Err(Failure::Other(error)) => Err(error),
-    }
+        Err(Failure::TooLarge) => {
+            tracing::warn!(
+                tree = tree.name,
+                "some runs of the levels stay unmerged, since --memory is too small"
+            );
+            Setback::TooLarge
+        }
+        Err(Failure::Other(error)) => return Err(error),
+    };
+    Ok(Output::Failed { job: writer.job, setback })
 }
 
 /// The high tops, and the deepest few of the others. A promoted cell that lasts gets its row with the next high top below it.
@@ -90,53 +95,55 @@ fn worth_rows(tops: Vec<Link>, rules: &Rules) -> Vec<Link> {
     high.into_iter().chain(promoted.into_iter().k_largest(MOST_PROMOTED_TOPS)).collect()
 }
 
-/// Also returns the memory that the merge needs.
+/// Also reserves the memory that the merge keeps to.
 async fn plan(
     tree: &Tree,
     manifest: &RunsManifest,
-    inputs: &[u64],
-    cells: &RangeInclusive<Cell>,
+    (inputs, cells): (&[u64], &RangeInclusive<Cell>),
+    usual: Rules,
     memory: &Budget,
-) -> Result<(Merge, u64), Failure> {
+) -> Result<(Merge, Reservation), Failure> {
     let merged = manifest.runs.iter().filter(|run| inputs.contains(&run.id())).collect_vec();
     let tier = merged.iter().map(|run| run.tier).max().unwrap_or(0);
     let later = manifest.runs.rsplit(|run| inputs.contains(&run.id())).next().unwrap_or_default();
     let ahead = later.iter().position(|run| run.tier >= tier).map_or(later.len(), |last| last + 1);
-    let mut indexes = read_indexes(tree, merged.iter().copied().chain(&later[..ahead]), cells).await?;
+    let seen = merged.iter().copied().chain(&later[..ahead]);
+    let passed_on = seen.clone().flat_map(|run| run.files.iter().filter(|file| run.passes_on(file)));
+    let partly_seen = BTreeSet::from_iter(passed_on.map(|file| Cell(*file.cells.start())));
+    let mut indexes = read_indexes(tree, seen, cells).await?;
 
-    let pages = indexes.iter().flatten().flat_map(|(_, index)| index.pages_of(cells.clone()));
-    let (nodes, bytes) = pages.fold((0, 0), |(nodes, bytes), page| {
-        (nodes + u64::from(page.nodes), bytes + u64::from(page.whole().len))
-    });
-    // A cell is held whole unless it is giant, and nodes may be large.
-    let (usual, most_bytes) = (rules_of_jobs(tree), most_job_bytes(memory));
-    let fitting_nodes = (most_bytes / GROWTH * nodes / bytes.max(1)).max(usual.giant_tips as u64);
-    let giant_bytes = most_bytes as usize / 2;
-    let rules = Rules {
-        giant_nodes: usual.giant_nodes.min(fitting_nodes as usize),
-        giant_bytes,
-        kept_nodes: usual.giant_nodes.min(giant_bytes / LARGE_NODE_BYTES),
-        ..usual
-    };
-    let new = |indexes: &[Indexes]| {
-        let runs = indexes
-            .iter()
-            .map(|run| run.iter().map(|(number, index)| File { number: *number, index }).collect());
-        let ahead = indexes.len() - merged.len();
-        Merge::new(
-            &Plan { runs: runs.collect(), ahead, cells: cells.clone(), copies: Form::ColumnsAndKinds },
-            rules,
-        )
-    };
-    let mut merge = new(&indexes);
-    if merge.has_giant() && tier == 0 {
+    let most_bytes = most_job_bytes(memory).max(LEAST_BYTES) as usize;
+    let fit = |plan: &Plan| plan.fit(usual, most_bytes, READS_IN_FLIGHT + 1);
+    let first_plan = plan_of(&indexes, merged.len(), cells, &partly_seen);
+    if tier == 0 && first_plan.has_giant(&fit(&first_plan).0) {
         let further = later.iter().take(tree.storage.settings.runs.fan_in).skip(ahead);
         indexes.extend(read_indexes(tree, further, cells).await?);
-        merge = new(&indexes);
     }
-    let largest_step = merge.largest_step_bytes();
-    let in_flight = bytes.min((rules.step_bytes * STEPS_IN_A_READ * (READS_IN_FLIGHT + 1)) as u64);
-    Ok((merge, (bytes + in_flight + GROWTH * largest_step).min(most_bytes)))
+    let plan = plan_of(&indexes, merged.len(), cells, &partly_seen);
+    let (rules, bytes) = fit(&plan);
+    // The list of its pages comes on top of a usual job.
+    if bytes > 2 * most_bytes {
+        return Err(Failure::TooLarge);
+    }
+    let reservation = memory.reserve(memory.bytes().min(bytes as u64)).await;
+    Ok((Merge::new(&plan, rules), reservation))
+}
+
+fn plan_of<'a>(
+    indexes: &'a [Indexes],
+    merged: usize,
+    cells: &RangeInclusive<Cell>,
+    partly_seen: &BTreeSet<Cell>,
+) -> Plan<'a> {
+    let files =
+        |run: &'a Indexes| run.iter().map(|(number, index)| File { number: *number, index }).collect();
+    Plan {
+        runs: indexes.iter().map(files).collect(),
+        ahead: indexes.len() - merged,
+        cells: cells.clone(),
+        partly_seen: partly_seen.clone(),
+        copies: Form::ColumnsAndKinds,
+    }
 }
 
 /// They are read once, so they are not cached.
@@ -146,66 +153,100 @@ async fn read_indexes<'a>(
     cells: &RangeInclusive<Cell>,
 ) -> Result<Vec<Indexes>, Failure> {
     let read = async |&CellFile { number, index_at, .. }: &CellFile| {
-        let decode = |read: Fetched| Index::decode(&read.bytes);
+        let decode = |read: Fetched| {
+            Some(Index {
+                pages: Index::decode(&read.bytes)?.pages_of(cells.clone()).to_vec(),
+                routes: Vec::new(),
+            })
+        };
         let index =
             tree.storage.store.read(&key(tree, number).path(), index_at, &Trace::default(), decode).await;
         Ok((number, of_file(number, index)?))
     };
     let mut reads = Vec::new();
     for run in runs {
-        let has_some =
-            |file: &&CellFile| *file.cells.start() <= cells.end().0 && cells.start().0 <= *file.cells.end();
-        reads.push(try_join_all(run.files.iter().filter(has_some).map(&read).collect_vec()));
+        let is_read = |file: &&CellFile| {
+            *file.cells.start() <= cells.end().0
+                && cells.start().0 <= *file.cells.end()
+                && !run.passes_on(file)
+        };
+        reads.push(try_join_all(run.files.iter().filter(is_read).map(&read).collect_vec()));
     }
     try_join_all(reads).await
 }
 
-async fn take_steps(tree: &Arc<Tree>, mut merge: Merge) -> Result<Written, Failure> {
+/// Uploads all its files but the last, which gets the tops of them all.
+async fn write_files(
+    tree: &Arc<Tree>,
+    mut merge: Merge,
+    writer: &Writer,
+) -> Result<(Stored, Written), Failure> {
     let runtime = &tree.storage.runtime;
-    while merge.wants().is_some() {
-        let reads = merge.next_wants().chunks(STEPS_IN_A_READ).map(<[_]>::to_vec).collect_vec();
-        let start = |steps| runtime.spawn_child(read_steps(tree.clone(), steps));
-        let mut reads = stream::iter(reads).map(start).buffered(READS_IN_FLIGHT);
-        'reads: while let Some(steps) = reads.next().await {
-            for (addresses, frames) in steps? {
-                let (bytes, taken) = (frames.iter().map(Bytes::len).sum::<usize>(), frames.clone());
-                let outcome;
-                (outcome, merge) =
-                    runtime.compute(GROWTH as usize * bytes, move || (merge.take(&taken), merge)).await;
-                if let Err(Damaged(address)) = outcome {
-                    let read = addresses.iter().position(|own| *own == address).map(|at| &frames[at]);
-                    return Err(judge(tree, address, read).await);
-                } else if merge.wants().is_none() {
-                    break 'reads;
-                }
+    let read_ahead = |reads: Vec<Vec<Address>>| {
+        let start = |addresses| runtime.spawn_child(read_pages(tree.clone(), addresses));
+        stream::iter(reads).map(start).buffered(READS_IN_FLIGHT)
+    };
+    let (mut stored, mut tops, mut pages, mut reads) = (Stored::default(), Vec::new(), Pages::new(), None);
+    loop {
+        let at_hand = pages.clone();
+        let progress;
+        (progress, merge, pages) =
+            runtime.compute(usize::MAX, move || (merge.advance(&mut pages), merge, pages)).await;
+        match progress {
+            Ok(Progress::Busy) => {}
+            Ok(Progress::Wants) => {
+                // If it has left some pages, it has found a cell too large, and needs others than it had expected.
+                reads.take_if(|_| !pages.is_empty());
+                drop((at_hand, pages));
+                let expected = match &mut reads {
+                    Some(reads) => StreamExt::next(reads).await,
+                    None => None,
+                };
+                pages = match expected {
+                    Some(expected) => expected?,
+                    None => reads
+                        .insert(read_ahead(merge.wants(BULK_GAP_BYTES)))
+                        .next()
+                        .await
+                        .expect("it wants some")?,
+                };
             }
+            Ok(Progress::File(mut written)) => {
+                tops.append(&mut written.tops);
+                stored.add(&Stored::upload(writer, written).await.map_err(Failure::Other)?);
+            }
+            Ok(Progress::Done(mut last)) => {
+                last.tops = tops.into_iter().chain(last.tops).unique().collect();
+                return Ok((stored, last));
+            }
+            Err(build::Failure::Damaged(address)) => {
+                return Err(judge(
+                    tree,
+                    address,
+                    at_hand.iter().find(|page| page.0 == address).map(|page| &page.1),
+                )
+                .await);
+            }
+            Err(build::Failure::TooLarge) => return Err(Failure::TooLarge),
         }
     }
-    runtime.compute(usize::MAX, || merge.finish()).await.ok_or(Failure::TooLarge)
 }
 
-/// Each step's addresses with their bytes, which are not verified yet.
-async fn read_steps(
-    tree: Arc<Tree>,
-    steps: Vec<Vec<Address>>,
-) -> Result<Vec<(Vec<Address>, Vec<Bytes>)>, Failure> {
-    let addresses = BTreeSet::from_iter(steps.iter().flatten().copied()).into_iter().collect_vec();
-    let mut reads = Vec::new();
-    for near in neighbours(&addresses, BULK_GAP_BYTES, |address| (address.file, address.extent)) {
+/// In the same order. They are not verified yet.
+async fn read_pages(tree: Arc<Tree>, addresses: Vec<Address>) -> Result<Pages, Failure> {
+    let (sorted, mut reads) = (addresses.iter().copied().sorted().collect_vec(), Vec::new());
+    for near in neighbours(&sorted, BULK_GAP_BYTES, |address| (address.file, address.extent)) {
         let (number, extents) = (near[0].file, near.iter().map(|address| address.extent).collect());
         let read = tree.storage.store.read_frames(key(&tree, number), extents, Some);
         reads.push(async move { of_file(number, read.await) });
     }
-    let frames = BTreeMap::from_iter(addresses.iter().zip(try_join_all(reads).await?.concat()));
-    let with_frames = |step: Vec<Address>| {
-        let frames = step.iter().map(|address| frames[address].clone()).collect();
-        (step, frames)
-    };
-    Ok(steps.into_iter().map(with_frames).collect())
+    let frames = try_join_all(reads).await?.concat();
+    let with_frame = |address| (address, frames[sorted.partition_point(|other| *other < address)].clone());
+    Ok(addresses.into_iter().map(with_frame).collect())
 }
 
 /// A garbled read proves nothing, so the store is asked until it gives other bytes or calls the file damaged. A page that
-/// an earlier step has `read` had a sound checksum.
+/// was `read` earlier had a sound checksum.
 async fn judge(tree: &Tree, Address { file, extent }: Address, read: Option<&Bytes>) -> Failure {
     let Some(bad) = read else { return Failure::Unreadable(file) };
     let (path, differs) = (key(tree, file).path(), |again: Fetched| (again.bytes != *bad).then_some(()));

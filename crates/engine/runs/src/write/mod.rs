@@ -6,24 +6,29 @@
 //!
 //! A `window` sorts some slots of every partition into a run. Once a tier has enough runs, the manifest lists their `merge`
 //! as `ranges` of cells, each of which is a job. `schedule` says what is due, `builder` claims and starts it, and `root` takes
-//! its output into the manifest. `retry` comes back to what could not be read, and `repair` has the changes that
+//! its output into the manifest. `retry` comes back to what could not be read, `strikes` ends jobs that keep failing, and
+//! `repair` has the changes that
 //! `rootline verify --repair` makes. `history` has what an earlier release's tree needs besides.
 //!
 //! What always holds:
 //! - A node is in at most one run, and only if its slot is taken.
-//! - A job's size does not grow with the backlog, and it holds only memory that it has reserved.
+//! - A job's size does not grow with the backlog.
+//! - A job counts what it holds before it decodes or grows. What does not fit its reservation is done in smaller steps, or left to
+//!   the blocks.
 //! - Appends wait for nothing here. Partitions merge their runs whether or not a window has read them.
 //! - A run with a lost or damaged file is forgotten, and its slots are taken again.
 
 mod builder;
 mod history;
 mod merge;
+mod portion;
 mod progress;
 mod ranges;
 pub mod repair;
 mod retry;
 mod root;
 mod schedule;
+mod strikes;
 mod window;
 
 pub use builder::Builder;
@@ -32,12 +37,17 @@ pub use retry::as_if_done;
 use rootline_protocol::Result;
 
 use crate::base::Budget;
+use crate::catalog::Tree;
+use crate::cells::Rules;
 use crate::cells::format::Written;
 use crate::format::cell_runs::CellFile;
+use crate::labels::rules_of_jobs;
 use crate::lsm::table::Writer;
 
 /// Payloads and files count their bytes in 32 bits.
 const MOST_JOB_BYTES: u64 = 3 << 30;
+/// A page takes several times its bytes while it is encoded.
+const PAGES_IN_A_JOB: u64 = 32;
 
 /// The files that a job has uploaded.
 #[derive(Default)]
@@ -61,12 +71,20 @@ impl Stored {
 
     fn add(&mut self, more: &Stored) {
         self.files.extend_from_slice(&more.files);
-        self.files.sort_by_key(|file| *file.cells.start());
-        self.largest_cell = std::cmp::max_by_key(self.largest_cell, more.largest_cell, |cell| cell.1);
+        self.files.sort_by_key(|file| file.cells.clone().into_inner());
+        self.largest_cell = match (self.largest_cell, more.largest_cell) {
+            ((cell, nodes), (other, more)) if cell == other => (cell, nodes + more),
+            (own, other) => std::cmp::max_by_key(own, other, |cell| cell.1),
+        };
     }
 }
 
 /// A node has room for two of its largest jobs, so that one computes while the other waits for the store.
 fn most_job_bytes(memory: &Budget) -> u64 {
     (memory.bytes() / 2).min(MOST_JOB_BYTES)
+}
+
+fn rules_within(tree: &Tree, memory: &Budget) -> Rules {
+    let usual = rules_of_jobs(tree);
+    Rules { page_bytes: usual.page_bytes.min((most_job_bytes(memory) / PAGES_IN_A_JOB) as usize), ..usual }
 }

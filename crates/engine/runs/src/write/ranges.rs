@@ -9,6 +9,8 @@ use crate::format::cell_runs::CellRun;
 
 /// A merge has at most 4,096 jobs.
 const NARROWEST: u32 = 1 << 20;
+/// A node is as much work as so many bytes, however well it compresses.
+const NODE_BYTES: u64 = 2;
 
 /// Bytes that are spread evenly over some cells, which are hashes.
 struct Spread {
@@ -24,7 +26,8 @@ impl Weights {
         for run in inputs {
             let (cell, nodes) = run.largest_cell;
             for file in &run.files {
-                let mut bytes = file.bytes();
+                let mut bytes =
+                    if run.passes_on(file) { 0 } else { file.bytes().max(NODE_BYTES * file.nodes) };
                 if file.cells.contains(&cell) {
                     let own = bytes * nodes.min(file.nodes) / file.nodes.max(1);
                     all.push(Spread { cells: cell..=cell, bytes: own });

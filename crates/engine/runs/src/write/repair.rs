@@ -7,6 +7,7 @@ use itertools::Itertools;
 use rootline_protocol::Result;
 
 use super::root::{Output, Rows, RunJobs, forget_run};
+pub use super::strikes::forgive;
 use crate::base::Trace;
 use crate::catalog::Tree;
 use crate::format::cell_runs::{RunsManifest, Slots, Trunks, Work};
@@ -56,7 +57,7 @@ pub fn forget_spine(root: &mut RunsManifest, files: impl IntoIterator<Item = u64
 /// Adds the rows that these tops lack. The job may fail or lose its claim, so the caller looks afterwards.
 pub async fn add_rows(tree: &Arc<Tree>, tops: &[Link]) -> Result<()> {
     let read = tree.runs_manifest.reload(&Trace::default()).await?;
-    let rows = spine::rows_for(tree, &read, tops).await?.rows;
+    let rows = spine::rows_for(tree, &read, tops, usize::MAX).await?.rows;
     let mut worker = Worker::<RunJobs>::sharing(tree.storage.clone(), Folder::Runs(tree.id), HOLDER);
     let start = |_: &RunsManifest, claim: Claim<Work>| {
         let (writer, rows) = (Writer::new(spine::files(tree), claim.job), rows.clone());
@@ -70,7 +71,7 @@ pub async fn add_rows(tree: &Arc<Tree>, tops: &[Link]) -> Result<()> {
             let is_same = (root.first_job, root.trunks.first_job) == (read.first_job, read.trunks.first_job);
             (is_due && root.has_begun() && is_same).then_some(Work::Rows)
         };
-        worker.update(&known, |_, _| false, next, start).await?;
+        worker.update(&known, |_, _| None, next, start).await?;
         is_due = false;
         if !worker.is_idle() {
             worker.wait(TURN).await;

@@ -3,7 +3,7 @@
 //! | what is put off | by whom | if it can be read now | if it is lost or damaged |
 //! |---|---|---|---|
 //! | slots | a window | they are taken again | it stays put off |
-//! | a top | any job that makes rows | it gets its row | it stays put off |
+//! | a top | any job that makes rows, also for lack of memory | it gets its row | it stays put off |
 //! | a file of a run | a query | nothing | the run is forgotten, and made again |
 //!
 //! All other work goes on meanwhile. A try that fails changes nothing, so damage that stays costs a few reads a minute.
@@ -12,24 +12,24 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::Result;
 
 use super::root::forget_run;
 use super::window::read_again;
-use super::{most_job_bytes, repair};
+use super::{most_job_bytes, repair, strikes};
 use crate::base::fault::{Fault, Outcome};
 use crate::base::{Budget, Settings, Trace};
 use crate::catalog::Tree;
 use crate::cells::format::{Index, Page, Routes};
-use crate::format::cell_runs::{CellFile, PutOff, RunsManifest, Slots};
+use crate::format::cell_runs::{CellFile, PutOff, RunsManifest, Slots, Work};
 use crate::format::names::Folder;
 use crate::lsm::Region;
 use crate::lsm::table::{Run, Writer};
 use crate::skiptree::Link;
 use crate::spine;
+use crate::store::Fetched;
 
 /// The pause doubles with each try, up to one part in this many of the patience with damage.
 const TRIES_IN_PATIENCE: u32 = 5;
@@ -39,6 +39,8 @@ const MOST_RUNS: usize = 16;
 const MOST_FILES: usize = 16;
 /// They take about 50 KB of the manifest. Any others get their rows from the next merge, or from a repair.
 const MOST_TOPS: usize = 4096;
+/// A read of a doubted file takes one part in so many of a job's memory.
+const READS_IN_A_JOB: u64 = 16;
 
 #[derive(Default)]
 pub struct Tried {
@@ -57,7 +59,8 @@ pub fn until_due(manifest: &RunsManifest, now_ms: u64, settings: &Settings) -> O
     let PutOff { tries, tried_ms, .. } = manifest.put_off;
     let pause = settings.window_interval.saturating_mul(1 << tries.min(16));
     let waited = Duration::from_millis(now_ms.abs_diff(tried_ms));
-    has_any(manifest).then(|| pause.min(settings.damage_patience / TRIES_IN_PATIENCE).saturating_sub(waited))
+    (has_any(manifest) && !strikes::is_given_up(manifest, &Work::Retry))
+        .then(|| pause.min(settings.damage_patience / TRIES_IN_PATIENCE).saturating_sub(waited))
 }
 
 /// For one who must not wait for what may never be readable.
@@ -99,11 +102,14 @@ pub async fn run(
             tried.slots.insert(partition, slots.clone());
         }
     }
-    if let Ok(made) = spine::rows_for(tree, manifest, &manifest.put_off.tops).await {
+    let row_bytes = most_job_bytes(memory) / 4;
+    let for_rows = memory.reserve(if manifest.put_off.tops.is_empty() { 0 } else { row_bytes }).await;
+    if let Ok(made) = spine::rows_for(tree, manifest, &manifest.put_off.tops, row_bytes as usize).await {
         tried.tops =
             manifest.put_off.tops.iter().copied().filter(|top| !made.put_off.contains(top)).collect();
         tried.rows = writer.run(made.rows).await?;
     }
+    drop(for_rows);
     for &number in &manifest.put_off.files {
         let checked = match manifest.files().find(|file| file.number == number) {
             Some(file) => check(tree, file, memory).await,
@@ -151,15 +157,28 @@ async fn has_readable_run(tree: &Tree, partition: u16, slots: &Range<u64>, memor
     Ok(runs.is_empty())
 }
 
-/// Reads all of a run's file, and checks its checksums.
+/// Reads all of a run's file, a little at a time, and checks its checksums.
 async fn check(tree: &Tree, file: &CellFile, memory: &Budget) -> Outcome<()> {
-    let _memory = memory.reserve(file.bytes().min(most_job_bytes(memory))).await;
-    let open = |bytes: Bytes| {
-        let index = Index::decode(&file.index_at.within(&bytes, 0)?)?;
-        for fence in &index.pages {
-            Page::open_whole(fence, &fence.whole().within(&bytes, 0)?)?;
-        }
-        index.routes.iter().try_for_each(|fence| Routes::open(&fence.extent.within(&bytes, 0)?).map(drop))
-    };
-    tree.storage.store.read_whole(Folder::Runs(tree.id).data(file.number), open).await
+    let (store, path, trace) =
+        (&tree.storage.store, Folder::Runs(tree.id).data(file.number).path(), &Trace::default());
+    let read_bytes = (most_job_bytes(memory) / READS_IN_A_JOB).max(1);
+    let _memory = memory.reserve(read_bytes).await;
+    let index = store.read(&path, file.index_at, trace, |read: Fetched| Index::decode(&read.bytes)).await?;
+    let pages = index.pages.iter().map(|fence| (fence.whole(), Some(fence)));
+    let parts = pages.chain(index.routes.iter().map(|fence| (fence.extent, None))).collect_vec();
+    for parts in parts.chunk_by(|a, b| u64::from(a.0.start) / read_bytes == u64::from(b.0.start) / read_bytes)
+    {
+        let whole = parts[0].0.through(parts[parts.len() - 1].0);
+        let open = |read: Fetched| {
+            parts.iter().try_for_each(|(extent, page)| {
+                let bytes = extent.within(&read.bytes, whole.start)?;
+                match page {
+                    Some(fence) => Page::open_whole(fence, &bytes).map(drop),
+                    None => Routes::open(&bytes).map(drop),
+                }
+            })
+        };
+        store.read(&path, whole, trace, open).await?;
+    }
+    Ok(())
 }

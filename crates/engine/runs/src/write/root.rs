@@ -3,14 +3,16 @@
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 
 use super::ranges::Weights;
+use super::strikes::{self, Cause};
 use super::window::MOST_TOPS;
 use super::{Stored, repair, retry, schedule};
 use crate::base::fault::Outcome;
 use crate::base::{Settings, Stage};
 use crate::format::cell_runs::{CellFile, CellRun, Merging, RunsManifest, Slots, Work};
+use crate::format::jobs::{Claim, Garbage};
 use crate::format::names::{FileName, is_value_file, job_of};
 use crate::format::spine::SpineRow;
 use crate::jobs::Root;
@@ -23,15 +25,24 @@ const LARGEST_SIZE: u64 = 8;
 pub enum Output {
     Window(Sorted),
     Merged(Merged),
-    /// A merge has found this file lost or damaged, and has written nothing.
-    Unreadable(u64),
-    /// A merge has found a cell that it can neither hold nor thin, and has written nothing.
-    TooLarge,
+    /// All that this job has written is garbage.
+    Failed {
+        job: u64,
+        setback: Setback,
+    },
     Spine(table::Merged<SpineRow>),
     Rows(Rows),
     Tried(retry::Tried),
     /// Whether all are.
     SpansDeleted(bool),
+}
+
+pub enum Setback {
+    /// A merge has found this file lost or damaged.
+    Unreadable(u64),
+    /// A merge has no room for one page of each run, or for the list of its pages.
+    TooLarge,
+    Panicked,
 }
 
 #[derive(Default)]
@@ -96,8 +107,18 @@ impl Root for RunJobs {
                 retry::put_off_tops(root, &merged.put_off);
                 add_merged(root, inputs, cells, &merged.stored)
             }
-            (Work::Merge { .. }, Output::Unreadable(file)) => forget_run(root, *file),
-            (Work::Merge { inputs, .. }, Output::TooLarge) => make_final(root, inputs),
+            (_, Output::Failed { job, setback }) => {
+                root.jobs.discard(Garbage::Job(*job));
+                match (work, setback) {
+                    (_, Setback::Unreadable(file)) => forget_run(root, *file),
+                    (Work::Merge { inputs, .. }, Setback::TooLarge) => {
+                        root.failing.given_up_ms = *job;
+                        make_final(root, inputs)
+                    }
+                    (_, Setback::Panicked) => strikes::strike(root, (*job, work), Cause::Panicked, settings),
+                    (_, Setback::TooLarge) => unreachable!("only a merge is too large"),
+                }
+            }
             (Work::Spine(merge), Output::Spine(merged)) => {
                 root.spine.publish(merge, merged);
                 root.jobs.discard_files(merged.replaced.iter().copied());
@@ -112,8 +133,17 @@ impl Root for RunJobs {
             (Work::Retry, Output::Tried(tried)) => retry::publish(root, tried),
             _ => unreachable!("a job's output is of its work's kind"),
         }
-        while let Some(merging) = schedule::due_merge(root, settings) {
-            root.merges.push(merging);
+        if !matches!(output, Output::Failed { .. }) {
+            strikes::note_success(root, work);
+        }
+        follow_up(root, settings);
+    }
+
+    fn note_vanished(root: &mut RunsManifest, claim: &Claim<Work>, settings: &Settings) {
+        if claim.holder != repair::HOLDER {
+            // guard deadly-jobs: drop
+            strikes::strike(root, (claim.job, &claim.work), Cause::Vanished, settings);
+            follow_up(root, settings);
         }
     }
 
@@ -158,6 +188,13 @@ impl Root for RunJobs {
     }
 }
 
+fn follow_up(root: &mut RunsManifest, settings: &Settings) {
+    strikes::tidy(root);
+    while let Some(merging) = schedule::due_merge(root, settings) {
+        root.merges.push(merging);
+    }
+}
+
 fn add_window(root: &mut RunsManifest, sorted: &Sorted) {
     let (slots, Stored { files, largest_cell }) = (Slots::of(&sorted.slots), &sorted.stored);
     let is_taken =
@@ -187,9 +224,8 @@ fn add_merged(root: &mut RunsManifest, inputs: &[u64], cells: &RangeInclusive<u3
         Stored { files: std::mem::take(&mut merging.output), largest_cell: merging.largest_cell };
     output.add(stored);
     merging.left.retain(|left| left != cells);
-    let Stored { files, largest_cell } = output;
     if !merging.left.is_empty() {
-        (merging.output, merging.largest_cell) = (files, largest_cell);
+        (merging.output, merging.largest_cell) = (output.files, output.largest_cell);
         return;
     }
 
@@ -197,7 +233,13 @@ fn add_merged(root: &mut RunsManifest, inputs: &[u64], cells: &RangeInclusive<u3
     let last = root.runs.iter().rposition(|run| inputs.contains(&run.id())).expect("a merge has inputs");
     let replaced = root.runs.extract_if(.., |run| inputs.contains(&run.id())).collect_vec();
     assert_eq!(replaced.len(), inputs.len(), "a merge ends when one of its inputs is forgotten");
-    discard(root, replaced.iter().flat_map(|run| &run.files));
+    let files =
+        replaced.iter().flat_map(|run| run.files.iter().map(|file| (file.clone(), run.passes_on(file))));
+    let (passed_on, merged): (Vec<_>, Vec<_>) = files
+        .partition_map(|(file, passes_on)| if passes_on { Either::Left(file) } else { Either::Right(file) });
+    discard(root, &merged);
+    output.add(&Stored { files: passed_on, ..Stored::default() });
+    let Stored { files, largest_cell } = output;
     let join = |mut all: CellRun, run: CellRun| {
         all.slots.add(&run.slots);
         all.seconds =
@@ -210,7 +252,7 @@ fn add_merged(root: &mut RunsManifest, inputs: &[u64], cells: &RangeInclusive<u3
 }
 
 /// Ends the merge of these runs, and keeps them from any other.
-fn make_final(root: &mut RunsManifest, inputs: &[u64]) {
+pub(super) fn make_final(root: &mut RunsManifest, inputs: &[u64]) {
     let Some(ended) = root.merges.extract_if(.., |merging| merging.inputs == inputs).next() else { return };
     discard(root, &ended.output);
     root.runs.iter_mut().filter(|run| inputs.contains(&run.id())).for_each(CellRun::make_final);

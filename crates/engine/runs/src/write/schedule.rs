@@ -7,7 +7,7 @@ use itertools::Itertools;
 
 use super::progress::written_ms;
 use super::ranges::Weights;
-use super::{history, retry};
+use super::{history, retry, strikes};
 use crate::base::{RunSettings, Settings};
 use crate::format::cell_runs::{CellRun, Merging, RunsManifest, Slots, Work};
 use crate::format::jobs::Claim;
@@ -39,6 +39,8 @@ pub struct Schedule<'a> {
     pub member: u64,
     /// How many merges the member has at once.
     pub merges_at_once: usize,
+    /// Whether its node runs no suspect, and lets this tree have the next.
+    pub has_turn_for_suspect: bool,
     /// Of each partition, from its first free slot on.
     pub runs: &'a [Vec<Run>],
     /// They are only the first of many.
@@ -66,14 +68,25 @@ impl Schedule<'_> {
         let windows = mine.clone().filter(|claim| window_of(claim).is_some()).count();
         let window = (windows < WINDOWS_AT_ONCE).then(|| self.window(manifest)).flatten();
         let merges = mine.filter(|claim| matches!(claim.work, Work::Merge { .. })).count();
-        let window = window.or_else(|| rows(manifest)).or_else(|| self.spine_merge(manifest));
-        let window = window.or_else(|| self.retry(manifest));
-        window.or_else(|| (merges < self.merges_at_once).then(|| merge(manifest))?)
+        let others = [window, rows(manifest), self.spine_merge(manifest), self.retry(manifest)];
+        let merges = (merges < self.merges_at_once).then(|| free_merges(manifest));
+        others
+            .into_iter()
+            .flatten()
+            .chain(merges.into_iter().flatten())
+            .find(|work| self.may_take(manifest, work))
+    }
+
+    /// A node has one suspect at a time.
+    pub fn may_take(&self, manifest: &RunsManifest, work: &Work) -> bool {
+        let is_suspect = |work| strikes::suspicion(manifest, work).is_some();
+        let mut mine = manifest.jobs.claims.iter().filter(|claim| claim.holder == self.member);
+        !is_suspect(work) || self.has_turn_for_suspect && !mine.any(|claim| is_suspect(&claim.work))
     }
 
     /// Whether any member could begin a job.
     pub fn has_work(&self, manifest: &RunsManifest) -> bool {
-        merge(manifest).is_some() || self.window(manifest).is_some()
+        free_merges(manifest).next().is_some() || self.window(manifest).is_some()
     }
 
     /// They are small, and every lookup of a row pays for each that is left undone.
@@ -81,7 +94,11 @@ impl Schedule<'_> {
         let claimed = manifest.jobs.claims.iter();
         let claimed =
             claimed.filter_map(|claim| if let Work::Spine(merge) = &claim.work { Some(merge) } else { None });
-        manifest.spine.next_merge(claimed, &self.settings.table).map(Work::Spine)
+        manifest
+            .spine
+            .next_merge(claimed, &self.settings.table)
+            .map(Work::Spine)
+            .filter(|work| !strikes::is_given_up(manifest, work))
     }
 
     /// `None` if there is nothing to sort or to try again.
@@ -203,12 +220,12 @@ pub fn free_slots(manifest: &RunsManifest, partition: usize) -> Range<u64> {
 }
 
 /// The lowest tier goes first, since queries gain most by it.
-fn merge(manifest: &RunsManifest) -> Option<Work> {
+fn free_merges(manifest: &RunsManifest) -> impl Iterator<Item = Work> {
     let merges = manifest.merges.iter().sorted_by_key(|merging| tier_of(manifest, merging));
     let jobs = merges.flat_map(|Merging { inputs, left, .. }| {
         left.iter().map(|cells| Work::Merge { inputs: inputs.clone(), cells: cells.clone() })
     });
-    jobs.into_iter().find(|work| manifest.jobs.claims.iter().all(|claim| claim.work != *work))
+    jobs.filter(|work| manifest.jobs.claims.iter().all(|claim| claim.work != *work))
 }
 
 fn tier_of(manifest: &RunsManifest, merging: &Merging) -> u8 {

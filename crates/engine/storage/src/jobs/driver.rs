@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout_at};
 use super::garbage::Sightings;
 use super::orphans::Search;
 use super::standing::Standing;
-use super::{Outbox, Requests, Root, Worker};
+use super::{Loss, Outbox, Requests, Root, Worker};
 use crate::catalog::Tree;
 use crate::format::jobs::Claim;
 use crate::format::jobs::HasJobs;
@@ -148,18 +148,19 @@ impl<T: Root> Driver<T> {
         let (membership, settings) = (&self.outbox.membership, &self.tree.storage.settings);
         let (roster, claims) = (membership.roster(), known.jobs().claims.iter());
         let stuck = claims.filter(|claim| is_awaited(claim) && self.is_overdue(known, claim)).collect_vec();
-        let is_lost = |claim: &Claim<T::Work>, seen| {
+        let loss_of = |claim: &Claim<T::Work>, seen| {
             // Its holder may have claimed it anew since.
             let is_stuck =
                 stuck.iter().any(|stuck| (stuck.holder, &stuck.work) == (claim.holder, &claim.work));
             let has_left = roster.serving().iter().all(|member| member.id != claim.holder);
             // guard lost-holders: `has_left` -> `$ && false`
-            // guard stuck-mergers: `is_stuck` -> `$ && false`
-            is_stuck || has_left && seen >= T::lease(claim.holder, settings)
+            let has_vanished = has_left && seen >= T::lease(claim.holder, settings);
+            // guard stuck-mergers: `is_stuck` -> `($ && false)`
+            has_vanished.then_some(Loss::Vanished).or(is_stuck.then_some(Loss::Stuck))
         };
         // The others would revoke the claims of one that they do not see.
         let next = |root: &T::Record| roster.serves(membership.me.id).then(|| next(root))?;
-        let updated = self.worker.update(known, is_lost, next, start).await?;
+        let updated = self.worker.update(known, loss_of, next, start).await?;
         let holders = self.worker.long_holders(updated.as_ref().unwrap_or(known));
         self.outbox.remind(&self.tree, self.partition, holders);
         Ok(updated)

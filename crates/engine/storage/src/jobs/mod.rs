@@ -24,4 +24,4 @@ pub use driver::{Driver, Interrupted, Pause, Planner};
 pub use gate::{Gate, note_manifest};
 pub use load::Load;
 pub use nudger::{Nudger, Outbox, is_light, nudge_from_outside};
-pub use worker::{Root, Worker};
+pub use worker::{Loss, Root, Worker};

@@ -172,7 +172,8 @@ async fn work(files: Files, holder: u64) -> (bool, u64) {
         assert!(root.table.all_runs().all(|run| run.is_sorted_by(|a, b| a.last < b.first)));
         has_split |= !root.table.merging.is_empty();
         let is_clean = worker.collect(&root);
-        let is_slow = |_: &Claim<Work>, seen| seen > Duration::from_millis(80);
+        let is_slow =
+            |_: &Claim<Work>, seen| (seen > Duration::from_millis(80)).then_some(super::Loss::Stuck);
         let start = |root: &Numbers, claim| {
             started.fetch_add(1, Relaxed);
             run_job(files.clone(), root.table.clone(), claim)

@@ -53,6 +53,9 @@ pub trait Root: Send + Sync + 'static {
     /// Takes in the result of a job whose claim has stood, and discards the files that it replaces.
     fn publish(root: &mut Self::Record, work: &Self::Work, output: &Self::Output, settings: &Settings);
 
+    /// The claim has just been revoked, since its holder is gone. The job may be what has ended it.
+    fn note_vanished(_: &mut Self::Record, _: &Claim<Self::Work>, _: &Settings) {}
+
     /// Whether these are two tries at one job.
     fn is_same_job(_: &Self::Record, one: &Self::Work, other: &Self::Work) -> bool {
         one == other
@@ -93,6 +96,14 @@ pub trait Root: Send + Sync + 'static {
         file: FileName,
         bytes: u64,
     ) -> impl Future<Output = Outcome<bool>> + Send;
+}
+
+/// Why another member's claim is revoked.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Loss {
+    /// Its holder serves, and has had it for too long.
+    Stuck,
+    Vanished,
 }
 
 /// Swaps a root of which version `seen` has been read. One that has been lost since is not begun again here.
@@ -245,13 +256,13 @@ impl<T: Root> Worker<T> {
     /// Publishes what is finished, revokes what is lost, and claims and starts what is due, in one swap.
     /// Returns the root after it, or `None` if there was nothing to do to the `known` one.
     ///
-    /// - `is_lost` is asked about each claim of another member, with how long it has been seen.
+    /// - `loss_of` is asked about each claim of another member, with how long it has been seen.
     /// - `next` is asked for work until it has none, and sees each claim that it has made.
     /// - `start` makes the job for a claim that stands in the root that it is given.
     pub async fn update<F>(
         &mut self,
         known: &T::Record,
-        is_lost: impl Fn(&Claim<T::Work>, Duration) -> bool,
+        loss_of: impl Fn(&Claim<T::Work>, Duration) -> Option<Loss>,
         next: impl Fn(&T::Record) -> Option<T::Work>,
         start: impl Fn(&T::Record, Claim<T::Work>) -> F,
     ) -> Result<Option<T::Record>>
@@ -289,14 +300,21 @@ impl<T: Root> Worker<T> {
             let is_own = |claim: &Claim<T::Work>, tokens: &[u64]| {
                 mine.contains_key(&claim.id()) || tokens.contains(&claim.token)
             };
+            let mut vanished = Vec::new();
             root.jobs_mut().revoke(|claim| {
                 // guard repairs-share-their-holder: `!is_shared || is_own(claim, &tokens)`
                 //   -> `is_shared || !is_shared`
                 match claim.holder == holder && (!is_shared || is_own(claim, &tokens)) {
                     true => !is_own(claim, &tokens),
-                    false => is_lost(claim, seen.get(&claim.id()).map_or(Duration::ZERO, Instant::elapsed)),
+                    false => {
+                        let loss =
+                            loss_of(claim, seen.get(&claim.id()).map_or(Duration::ZERO, Instant::elapsed));
+                        vanished.extend((loss == Some(Loss::Vanished)).then(|| claim.clone()));
+                        loss.is_some()
+                    }
                 }
             });
+            vanished.iter().for_each(|claim| T::note_vanished(root, claim, &storage.settings));
             while !(is_shared && root.jobs().claims.iter().any(|claim| is_own(claim, &tokens)))
                 && let Some(work) = next(root)
             {

@@ -183,7 +183,7 @@ fn the_merge_of_one_large_cell_is_one_job_and_does_not_begin_again() {
 }
 
 #[test]
-fn a_giant_cell_of_long_branches_is_left_unmerged_and_its_paths_stay_in_the_levels() {
+fn a_giant_cell_of_long_branches_is_merged_whole_and_its_paths_stay_in_the_levels() {
     stories(0..2, |world| async move {
         let settings = Settings { stored_levels: [2, 4, 24, 27], ..Settings::tiny() };
         let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
@@ -199,7 +199,8 @@ fn a_giant_cell_of_long_branches_is_left_unmerged_and_its_paths_stay_in_the_leve
             wait(0.2).await;
         }
         fall_silent(&cluster).await;
-        assert!(manifest(&tree).runs.iter().any(|run| run.is_final()));
+        let runs = manifest(&tree).runs;
+        assert!(runs.iter().all(|run| !run.is_final()) && runs.iter().any(|run| run.largest_cell.1 > 2000));
         for tip in tips.into_iter().flatten() {
             let blocks = reads_of(&cold_path(&tree, tip).await, Object::Data);
             assert!(blocks <= 10, "{blocks} reads of blocks");

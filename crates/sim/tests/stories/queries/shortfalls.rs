@@ -1,24 +1,21 @@
 //! Known issues of the levels. Each story asks for the right behaviour, and is expected to fail.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, OnceLock};
+use std::sync::OnceLock;
 
 use itertools::Itertools;
 use rootline_engine::{RunSettings, Settings};
-use rootline_engine_base::format::cell_runs::{CellRun, Work};
+use rootline_engine_base::format::cell_runs::Work;
 use rootline_engine_base::format::record::Record;
-use rootline_protocol::{Event, EventFilter, PathQuery, Payloads};
+use rootline_protocol::{EventFilter, PathQuery};
 use rootline_sim::Tree;
 use rootline_sim::layout::Object;
 use rootline_sim::workload::fall_silent;
-use rootline_sim::world::{Mishap, World};
+use rootline_sim::world::Mishap;
 
 use crate::cell_jobs::{key_of, manifest, spread, zigzag};
 use crate::kit::*;
 use crate::repairs::spoil;
-
-/// A hundred windows make five tiers, each with up to three runs.
-const FEW_RUNS: usize = 15;
 
 fn with_jobs_of(merge_bytes: u64) -> Settings {
     Settings { runs: RunSettings { merge_bytes, ..Settings::tiny().runs }, ..Settings::tiny() }
@@ -165,50 +162,5 @@ fn the_manifest_of_the_levels_grows_slower_than_its_tree() {
             sizes.push(manifest(&tree).encode().len());
         }
         assert!(sizes[1] < 3 * sizes[0], "the manifest has grown with 16 times the nodes: {sizes:?}");
-    });
-}
-
-/// The runs that one lineage of 2,000 nodes leaves, if each has an event of so many random bytes.
-async fn runs_of_a_lineage(world: &Arc<World>, event_bytes: usize) -> Vec<CellRun> {
-    let runs = RunSettings { window_bytes: 1 << 20, merge_bytes: 1 << 20, ..Settings::tiny().runs };
-    // The lineage is one cell. That is giant at 430 kB, and a merge can keep 1.7 MB of it.
-    let settings = Settings {
-        runs,
-        memory_bytes: 16 << 20,
-        stored_levels: [2, 4, 30, 31],
-        ..crate::windows::settings()
-    };
-    let (cluster, tree) = scene_with(world, [1, 1, 1], settings).await;
-    let mut pen = Pen::open(&tree, "query-0").await;
-    for _ in 0..100 {
-        let first = tree.model.lock().next_id(pen.stream);
-        for _ in 0..20 {
-            let body = (0..event_bytes / 16).flat_map(|_| world.dice.roll(0..u128::MAX).to_le_bytes());
-            let mut payload = Payloads::default();
-            payload.push(None, [Event { kind: "log", time: None, body: &body.collect_vec() }]);
-            pen.tip = Some(tree.model.lock().add(pen.stream, pen.tip, payload));
-        }
-        pen.send(first..first + 20).await;
-        wait(1.0).await;
-    }
-    fall_silent(&cluster).await;
-    assert_intact(&tree).await;
-    manifest(&tree).runs
-}
-
-#[test]
-fn a_giant_cell_is_merged_if_the_bytes_of_its_lineage_fit() {
-    story(|world| async move {
-        let runs = runs_of_a_lineage(&world, 2000).await;
-        assert!(runs.len() <= FEW_RUNS && !runs.iter().any(CellRun::is_final), "{} runs", runs.len());
-    });
-}
-
-#[test]
-#[should_panic(expected = "the runs have piled up")]
-fn the_runs_of_a_lineage_of_very_large_events_stay_few() {
-    story(|world| async move {
-        let runs = runs_of_a_lineage(&world, 12_000).await;
-        assert!(runs.len() <= FEW_RUNS, "the runs have piled up: {}", runs.len());
     });
 }

@@ -43,6 +43,7 @@ pub struct Flaws {
     /// What is wrong with each such file of a run.
     pub of_runs: BTreeMap<u64, String>,
     pub left_out: Option<String>,
+    pub given_up: Option<String>,
     pub spine: Spine,
     /// Of the cells that are worth a row, in order.
     pub tops: Vec<Link>,
@@ -76,6 +77,9 @@ pub async fn check(tree: &Arc<Tree>) -> Result<Checked> {
         first_job: manifest.first_job,
         of_runs: faults,
         left_out: describe(folder, &now.left_out),
+        given_up: (now.failing.given_up_ms > 0).then(|| {
+            format!("{} has given up jobs that kept failing, or had too little memory", folder.manifest())
+        }),
         spine,
         tops: tops.into_iter().map(|top| top.node).sorted().dedup().collect(),
     })))

@@ -79,8 +79,9 @@ pub async fn check(tree: &Arc<Tree>, first_job: u64, due: &[Link]) -> Result<Spi
 
     let lacking = due.iter().copied().filter(|top| !cells.contains(&Cell::under(top.id).0)).collect_vec();
     // A path with very many cells gets no row.
-    let is_possible =
-        async |tops: &[Link]| Result::<_>::Ok(!spine::rows_for(tree, &manifest, tops).await?.rows.is_empty());
+    let is_possible = async |tops: &[Link]| {
+        Result::<_>::Ok(!spine::rows_for(tree, &manifest, tops, usize::MAX).await?.rows.is_empty())
+    };
     if found.damage.is_empty() && manifest.first_job == first_job {
         for tops in lacking.chunks(ROWS_IN_FLIGHT) {
             if is_possible(tops).await? {

@@ -1,6 +1,6 @@
 //! Runs the jobs, and keeps their files.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
@@ -8,7 +8,7 @@ use itertools::Itertools;
 use rootline_engine_base::format::span::Form;
 use rootline_engine_base::skiptree::Link;
 use rootline_engine_cells::Rules;
-use rootline_engine_cells::build::{Merge, Plan, Window};
+use rootline_engine_cells::build::{Merge, Plan, Progress, Window};
 use rootline_engine_cells::format::{Address, File, Index, Written};
 use rootline_engine_cells::label::Cell;
 use rootline_protocol::{NodeId, Payload};
@@ -33,7 +33,7 @@ pub struct Work {
 
 #[derive(Default)]
 pub struct Runs {
-    /// The windows, and then those that were merged once, and twice or never. The oldest of each is first.
+    /// The windows, and then those that were merged once, and twice. The oldest of each is first.
     pub tiers: [Vec<Run>; 3],
     pub files: FxHashMap<u64, (Index, Bytes)>,
     /// All that the jobs have named.
@@ -57,7 +57,10 @@ impl Runs {
         work.most_held = window.memory_bytes();
         let (first, last) =
             ids.iter().map(|ids| log.block(ids.start).second).minmax().into_option().unwrap_or((0, 0));
-        let files = vec![self.store(window.finish(), &mut work)];
+        let (mut part, mut files) = (Window::divide(vec![window], 1).remove(0), Vec::new());
+        while !part.is_written() {
+            files.push(self.store(part.next_file(log.rules.part_bytes), &mut work));
+        }
         self.tiers[0].push(Run { seconds: first..=last, files });
         work
     }
@@ -69,20 +72,22 @@ impl Runs {
         for (start, end) in starts.tuple_windows() {
             let runs = self.tiers[tier].iter().map(|run| self.files_of(run).collect()).collect();
             let cells = Cell(start as u32)..=Cell((end - 1) as u32);
-            let mut merge = Merge::new(&Plan { runs, ahead, cells, copies }, rules);
-            while let Some(addresses) = merge.wants() {
-                let frames = addresses.into_iter().map(|address| self.read(address)).collect_vec();
-                let bytes = frames.iter().map(Bytes::len).sum();
-                (work.read, work.most_held) = (work.read + bytes, work.most_held.max(bytes));
-                merge.take(&frames).unwrap();
+            let plan = Plan { runs, ahead, cells, partly_seen: BTreeSet::new(), copies };
+            let (mut merge, mut pages, mut written) = (Merge::new(&plan, rules), VecDeque::new(), Vec::new());
+            loop {
+                match merge.advance(&mut pages).unwrap() {
+                    Progress::Busy => {}
+                    Progress::Wants => {
+                        pages =
+                            merge.wants(0)[0].iter().map(|&address| (address, self.read(address))).collect();
+                        let bytes = pages.iter().map(|(_, frame)| frame.len()).sum();
+                        (work.read, work.most_held) = (work.read + bytes, work.most_held.max(bytes));
+                    }
+                    Progress::File(file) => written.push(file),
+                    Progress::Done(file) => break written.push(file),
+                }
             }
-            let Some(written) = merge.finish() else {
-                let merged = self.tiers[tier].len() - ahead;
-                let unmerged = self.tiers[tier].drain(..merged).collect_vec();
-                self.tiers[2].extend(unmerged);
-                return work;
-            };
-            files.push(self.store(written, &mut work));
+            files.extend(written.into_iter().map(|file| self.store(file, &mut work)));
         }
         let merged = self.tiers[tier].len() - ahead;
         let merged = self.tiers[tier].drain(..merged).collect_vec();
