@@ -13,7 +13,12 @@ from rootline import outbox
 # The tests must not pick up the URL or the tokens of a developer's own cluster.
 for name in [name for name in os.environ if name.startswith("ROOTLINE_") and name != "ROOTLINE_BIN"]:
     del os.environ[name]
-os.environ["ROOTLINE_PATH_CACHE"] = "off"
+
+
+@pytest.fixture(autouse=True, scope="session")
+def _cache_paths(tmp_path_factory: pytest.TempPathFactory) -> None:
+    """The cache on disk is on, as it is for users, but in a folder of the tests' own."""
+    os.environ["ROOTLINE_PATH_CACHE"] = str(tmp_path_factory.mktemp("paths"))
 
 
 @pytest.fixture(autouse=True)

@@ -13,14 +13,16 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, NamedTuple
+from unittest.mock import Mock
 
+import pyarrow as pa
 import pytest
 from cluster import Cluster, append_chain, cluster_up, program
 from proxy import Answer, Call, Proxy
 from test_held_paths import append_line
 
 import rootline
-from rootline import Client, Tree
+from rootline import Client, Tree, disk, host
 
 TRUNK = 8000
 
@@ -456,3 +458,36 @@ def test_queries_at_once_share_the_open_files(tree: Tree, proxy: Proxy, folder: 
         all_have_asked.wait()
         assert {len(path) for path in paths} == {TRUNK}
     assert (during, open_paths()) == (3, 0)
+
+
+def test_a_file_is_not_offered_while_it_is_being_closed(
+    cluster: Cluster, tree: Tree, trunk: list[int], folder: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Another thread may run during `close`."""
+    in_python(cluster.url, tree.name, trunk[-1])
+    close, offered = os.close, []
+
+    def close_and_look(descriptor: int) -> None:
+        if Path(f"/proc/self/fd/{descriptor}").resolve() in (paths := paths_in(folder)):
+            offered.append(any(path in disk._offered for path in paths))
+        close(descriptor)
+
+    monkeypatch.setattr(host.os, "close", close_and_look)
+    in_python(cluster.url, tree.name, trunk[-1])
+    assert offered == [False]
+
+
+@pytest.mark.parametrize("failure", [pa.ArrowInvalid("offset overflow"), MemoryError()])
+def test_a_path_that_cannot_be_encoded_is_only_not_kept(
+    cluster: Cluster, tree: Tree, trunk: list[int], monkeypatch: pytest.MonkeyPatch, failure: Exception
+) -> None:
+    monkeypatch.setattr(disk, "encode", Mock(side_effect=failure))
+    assert len(in_python(cluster.url, tree.name, trunk[-1])) == TRUNK
+
+
+def test_a_path_that_is_too_large_is_not_encoded(
+    cluster: Cluster, tree: Tree, trunk: list[int], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("ROOTLINE_PATH_CACHE_BYTES", "100000")
+    monkeypatch.setattr(disk, "encode", Mock(side_effect=AssertionError))
+    assert len(in_python(cluster.url, tree.name, trunk[-1])) == TRUNK

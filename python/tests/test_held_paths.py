@@ -20,6 +20,12 @@ from rootline import Client, Tree, held
 TRUNK = 8000
 
 
+@pytest.fixture(autouse=True)
+def _only_in_memory(monkeypatch: pytest.MonkeyPatch) -> None:
+    """These tests count what is offered, which on disk depends on how long the writes have taken."""
+    monkeypatch.setenv("ROOTLINE_PATH_CACHE", "off")
+
+
 @pytest.fixture
 def trunk(tree: Tree) -> list[int]:
     with tree.writer() as w:

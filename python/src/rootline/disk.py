@@ -20,7 +20,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import NamedTuple, Self
-from weakref import WeakValueDictionary
+from weakref import WeakValueDictionary, finalize
 
 import pyarrow as pa
 
@@ -92,15 +92,16 @@ class Entry:
         return replace(self, check=zlib.crc32(self.stem.encode(), content_crc))
 
 
-class _File(io.FileIO):
-    """It is closed when the last query lets go of it."""
+class SharedFile:
+    """It is closed after the last query lets go of it. During a `__del__`, threads could still find it."""
 
-    def __del__(self) -> None:
-        self.close()
+    def __init__(self, descriptor: int) -> None:
+        self.descriptor = descriptor
+        finalize(self, os.close, descriptor).atexit = False
 
 
 #: The files that queries are offering. Hundreds at once could not each have their own.
-_offered = WeakValueDictionary[Path, io.FileIO]()
+_offered = WeakValueDictionary[Path, SharedFile]()
 
 
 @dataclass(frozen=True)
@@ -146,7 +147,8 @@ class DiskCache:
             with suppress(OSError):
                 is_first = self._claim_first(sort, held)
                 if not is_first:
-                    file = held.enter_context(self._open(_first_of(sort)))
+                    # NFS locks a file only if it is open for writing.
+                    file = held.enter_context(io.FileIO(self._open(_first_of(sort), os.O_RDWR), "r+"))
                     if patience_s:
                         _wait_for(file, patience_s)
                     else:
@@ -172,24 +174,28 @@ class DiskCache:
             self.remove(part)
         return True
 
-    def open(self, entries: Iterable[Entry], held: ExitStack) -> dict[Entry, io.FileIO]:
+    def open(self, entries: Iterable[Entry], held: ExitStack) -> dict[Entry, SharedFile]:
         """They can then be read even if another process deletes them."""
-        files: dict[Entry, io.FileIO] = {}
+        files: dict[Entry, SharedFile] = {}
         held.callback(files.clear)
         for entry in entries:
             with suppress(OSError):
                 path = self.folder / entry.name
-                files[entry] = _offered.get(path) or _offered.setdefault(path, self._open(entry.name))
+                files[entry] = _offered.get(path) or _offered.setdefault(
+                    path, SharedFile(self._open(entry.name, os.O_RDONLY))
+                )
         return files
 
-    def read(self, entry: Entry, file: io.FileIO, renewed_tag: str) -> tuple[pa.Table, Entry] | None:
+    def read(self, entry: Entry, file: SharedFile, renewed_tag: str) -> tuple[pa.Table, Entry] | None:
         """Marks it as used, and names it by its renewed tag. A damaged one is deleted."""
         try:
-            _require_own(about := os.fstat(file.fileno()))
-            content = os.pread(file.fileno(), min(about.st_size, self.most_bytes), 0)
+            _require_own(about := os.fstat(file.descriptor))
+            content = os.pread(file.descriptor, min(about.st_size, self.most_bytes), 0)
             if entry != entry.checked(crc := zlib.crc32(content)):
                 raise OSError("damaged")
             nodes = decode_in_place(content)
+        except MemoryError:
+            return None
         except (OSError, IncompleteReply):
             self.remove(entry.name)
             return None
@@ -203,7 +209,13 @@ class DiskCache:
 
     def write(self, entry: Entry, nodes: pa.Table) -> bool:
         """The tag is the server's text, so it is not trusted to make a name."""
-        if not Entry.parse(entry.name) or len(content := encode(nodes)) > self.most_bytes:
+        if not Entry.parse(entry.name) or nodes.nbytes > self.most_bytes:
+            return False
+        try:
+            content = encode(nodes)
+        except (pa.ArrowException, MemoryError):
+            return False
+        if len(content) > self.most_bytes:
             return False
         # Passing `ulimit -f` can end the process.
         if 0 <= resource.getrlimit(resource.RLIMIT_FSIZE)[0] < len(content):
@@ -250,8 +262,8 @@ class DiskCache:
     def _create(self, name: str) -> io.FileIO:
         return io.FileIO(os.open(self.folder / name, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "w")
 
-    def _open(self, name: str) -> io.FileIO:
-        return _File(os.open(self.folder / name, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK))
+    def _open(self, name: str, mode: int) -> int:
+        return os.open(self.folder / name, mode | os.O_NOFOLLOW | os.O_NONBLOCK)
 
 
 def _hash(text: str) -> str:

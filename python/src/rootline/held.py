@@ -9,7 +9,6 @@ Paths are held in memory, and behind that on `disk`. One that shares most of its
 belongs to that path's **family**, which is named after its first leaf. Only one place offers a family.
 """
 
-import io
 from bisect import bisect_left
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, nullcontext
@@ -19,7 +18,7 @@ from typing import NamedTuple, Self
 import pyarrow as pa
 
 from rootline.bell import Bell
-from rootline.disk import PATHS_OF_A_SORT, DiskCache, Entry, Sort
+from rootline.disk import PATHS_OF_A_SORT, DiskCache, Entry, SharedFile, Sort
 from rootline.host import time
 
 #: The server looks for a common ancestor with each path that is offered, and takes no more than the last.
@@ -95,7 +94,7 @@ class Offer:
     paths: Sequence[Held | Entry]
     #: Of this tree, unless there is no folder.
     stored: Sequence[Entry] | None
-    files: dict[Entry, io.FileIO] = field(default_factory=dict)
+    files: dict[Entry, SharedFile] = field(default_factory=dict)
     has_lock: bool = False
     #: The file that has been read for it.
     loaded: Entry | None = None

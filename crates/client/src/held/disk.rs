@@ -150,7 +150,9 @@ impl DiskCache {
 
     /// `Ok` with the lock if nobody has asked for this sort lately. Otherwise `Err` with a file that may be locked.
     pub(super) fn claim_first(&self, sort: &Sort) -> io::Result<Result<File, File>> {
-        if let Ok(theirs) = open(&self.first_of(sort)) {
+        // NFS locks a file only if it is open for writing.
+        let open_theirs = || unfollowed().write(true).open(self.first_of(sort));
+        if let Ok(theirs) = open_theirs() {
             return Ok(Err(theirs));
         }
         // It is locked before it has its name, so that nobody finds it free.
@@ -158,7 +160,7 @@ impl DiskCache {
         let file = create(&part)?;
         let named = file.lock().and_then(|()| fs::hard_link(&part, self.first_of(sort)));
         fs::remove_file(part)?;
-        Ok(if named.is_ok() { Ok(file) } else { Err(open(&self.first_of(sort))?) })
+        Ok(if named.is_ok() { Ok(file) } else { Err(open_theirs()?) })
     }
 
     /// Fails if another process is writing a path of this sort, which is probably much the same.
@@ -178,7 +180,7 @@ impl DiskCache {
     /// It can then be read even if another process deletes it.
     pub(super) fn open(&self, entry: &Entry) -> io::Result<Arc<File>> {
         let path = self.folder.join(entry.name());
-        let file = Arc::new(open(&path)?);
+        let file = Arc::new(unfollowed().open(&path)?);
         let mut offered = OFFERED.lock();
         offered.retain(|_, file| file.strong_count() > 0);
         Ok(offered.entry(path).or_insert_with(|| Arc::downgrade(&file)).upgrade().unwrap_or(file))
@@ -285,8 +287,9 @@ fn create(path: &std::path::Path) -> io::Result<File> {
     File::options().write(true).create_new(true).mode(0o600).open(path)
 }
 
-fn open(path: &std::path::Path) -> io::Result<File> {
-    File::options().read(true).custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK).open(path)
+/// For reading a file that anything may have replaced.
+fn unfollowed() -> fs::OpenOptions {
+    File::options().read(true).custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK).clone()
 }
 
 #[tokio::test]

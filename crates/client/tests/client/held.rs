@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use axum::response::{IntoResponse, Response};
 use futures::future::try_join_all;
+use rootline_client::Client;
 use rootline_client::protocol::held::{Continued, Held, PathTag, Tags};
 use rootline_client::protocol::{Format, NodeId, PathQuery, PathSummary, Rows, reply};
 
@@ -73,6 +74,11 @@ fn in_one_lineage(a: NodeId, b: NodeId) -> bool {
     a / LINEAGE == b / LINEAGE
 }
 
+/// What a client offers from the disk depends on how long its writes have taken.
+fn in_memory(node: &Mock) -> Client {
+    node.client().with_disk_cache(None)
+}
+
 fn offers(node: &Mock) -> Vec<Vec<NodeId>> {
     node.calls().iter().map(|seen| tags_in(seen).iter().map(|tag| tag.leaf).collect()).collect()
 }
@@ -80,7 +86,7 @@ fn offers(node: &Mock) -> Vec<Vec<NodeId>> {
 #[tokio::test]
 async fn related_paths_share_the_memory_of_their_trunk() {
     let node = node(in_one_lineage).await;
-    let (client, query, mut roots) = (node.client(), PathQuery::default(), Vec::new());
+    let (client, query, mut roots) = (in_memory(&node), PathQuery::default(), Vec::new());
     for leaf in [5500, 5510, 7000, 3000, 7000] {
         roots.push(client.path_in_parts("t", leaf, &query).await.unwrap().1[0].clone());
         let path = client.path("t", leaf, &query).await.unwrap();
@@ -97,7 +103,7 @@ async fn related_paths_share_the_memory_of_their_trunk() {
 #[tokio::test]
 async fn a_burst_fetches_its_trunk_once() {
     let node = node(in_one_lineage).await;
-    let (client, query) = (node.client(), PathQuery::default());
+    let (client, query) = (in_memory(&node), PathQuery::default());
     try_join_all((3000..3020).map(|leaf| client.path("t", leaf, &query))).await.unwrap();
     assert_eq!(offers(&node).concat(), [3000; 19]);
 }
@@ -105,7 +111,7 @@ async fn a_burst_fetches_its_trunk_once() {
 #[tokio::test]
 async fn nothing_is_offered_while_the_paths_are_unrelated() {
     let node = node(in_one_lineage).await;
-    let (client, query) = (node.client(), PathQuery::default());
+    let (client, query) = (in_memory(&node), PathQuery::default());
     for leaf in [0, 1, 2, 3, 4, 3, 4].map(|lineage| lineage * LINEAGE + 3000) {
         assert!(client.path("t", leaf, &query).await.unwrap().rows == path_to(leaf));
     }
@@ -140,7 +146,7 @@ async fn only_the_path_that_the_server_confirms_is_continued_and_its_tag_is_rene
         respond(&rest, Tags { own: Some(PathTag { leaf, commit: 0, end, epoch }), continued })
     })
     .await;
-    let client = node.client();
+    let client = in_memory(&node);
     for (epoch, leaf) in [(0, 5000), (1, 5000), (0, 5001), (1, 5001), (1, 5002)] {
         history.store(epoch, SeqCst);
         assert!(client.path("t", leaf, &PathQuery::default()).await.unwrap().rows == path_in(epoch, leaf));

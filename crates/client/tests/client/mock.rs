@@ -12,7 +12,7 @@ use http::{HeaderMap, StatusCode};
 use parking_lot::Mutex;
 use rootline_client::protocol::identity::{Incarnation, Receipt};
 use rootline_client::protocol::{Error, Format, NodeId, Result};
-use rootline_client::{Client, EncodedBatch, Options};
+use rootline_client::{Client, DiskCache, EncodedBatch, Options};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::time::Instant;
 
@@ -36,6 +36,7 @@ pub struct Seen {
 pub struct Mock {
     pub address: SocketAddr,
     pub url: String,
+    cache: Arc<tempfile::TempDir>,
     state: Arc<Mutex<State>>,
 }
 
@@ -53,7 +54,8 @@ impl Mock {
     {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
-        let mock = Mock { address, url: format!("http://{address}"), state: Arc::default() };
+        let cache = Arc::new(tempfile::tempdir().unwrap());
+        let mock = Mock { address, url: format!("http://{address}"), state: Arc::default(), cache };
         let state = mock.state.clone();
         let handler = move |ConnectInfo(peer): ConnectInfo<SocketAddr>, request: Request| async move {
             while state.lock().frozen {
@@ -88,8 +90,11 @@ impl Mock {
         Mock::answering(|_| saved(BATCH)).await
     }
 
+    /// It has a cache on disk, as a user's client has.
     pub fn client(&self) -> Client {
-        Client::new(&self.url).unwrap()
+        let disk =
+            DiskCache { folder: self.cache.path().join("paths"), most_bytes: DiskCache::DEFAULT_BYTES };
+        Client::new(&self.url).unwrap().with_disk_cache(Some(disk))
     }
 
     pub fn calls(&self) -> Vec<Seen> {

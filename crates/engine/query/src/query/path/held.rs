@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use rootline_protocol::held::{Continued, Held, PathTag};
-use rootline_protocol::{NodeId, Result};
+use rootline_protocol::{Code, NodeId, Result};
 
 use crate::base::Trace;
 use crate::base::id::mix;
@@ -83,7 +83,8 @@ async fn confirm(tree: &Tree, shown: PathTag, trace: &Trace) -> Result<Option<Pa
     Ok(is_confirmed.then(|| tag(tree, &leaf, &view).unwrap_or(shown)))
 }
 
-/// A node that is held may be gone. If the fault is the new leaf's, its path meets it again.
+/// A node that is held may be gone or unreadable. If the fault is the new leaf's, its path meets it again. Only an
+/// overload is passed on, since the whole path would add to that.
 fn unless_gone<T>(found: Result<Option<T>>) -> Result<Option<T>> {
-    found.or_else(|error| if error.is_retryable() { Err(error) } else { Ok(None) })
+    found.or_else(|error| if error.code == Code::Overloaded { Err(error) } else { Ok(None) })
 }
