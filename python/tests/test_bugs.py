@@ -67,3 +67,13 @@ def test_marks_and_rules_are_shared_by_a_projects_trees(client: rootline.Client)
     assert mark.link == "https://tickets.example/7?a=1&b=2"
     with pytest.raises(rootline.BadRequest, match="not a signature"):
         monday.mark("../x", "known")
+
+
+@pytest.mark.filterwarnings("error")
+def test_only_a_kind_that_was_named_gets_a_warning(tree: Tree) -> None:
+    with tree.writer() as writer:
+        writer.append(None, [("fault", "kill"), ("panic", "disk full")])
+    (bug,) = tree.bugs("@crash").bugs
+    tree.causes(bug, kinds="@crash")
+    with pytest.warns(rootline.UnknownKindWarning, match="'crash'"):
+        tree.bugs("crash,panic")

@@ -26,11 +26,25 @@ _DTYPES = {
 
 def for_pandas(*names: str) -> dict[bytes, bytes]:
     """Names only these columns, since a caller may add any other, of any type."""
+    return _metadata({name: column for name, column in _DTYPES.items() if name in names})
+
+
+def kept_exact(table: pa.Table) -> pa.Table:
+    """For a table with any columns. Those that pandas could round are named."""
+    like = {pa.uint64(): _DTYPES["parent"], pa.int64(): _DTYPES["time"]}
+    named = {
+        name: like.get(column.type, _DTYPES["events"])
+        for name, column in zip(table.column_names, table.columns, strict=True)
+        if pa.types.is_nested(column.type) or (column.type in like and column.null_count)
+    }
+    return table.replace_schema_metadata({**(table.schema.metadata or {}), **_metadata(named)})
+
+
+def _metadata(named: dict[str, tuple[str, list[str]]]) -> dict[bytes, bytes]:
     columns = [
         {"name": name, "field_name": name, "pandas_type": kind, "numpy_type": dtype, "metadata": None}
-        for name, (kind, dtypes) in _DTYPES.items()
+        for name, (kind, dtypes) in named.items()
         for dtype in dtypes
-        if name in names
     ]
     return {b"pandas": json.dumps({"index_columns": [], "columns": columns}).encode()}
 

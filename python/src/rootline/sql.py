@@ -7,6 +7,7 @@ import pyarrow as pa
 
 from rootline.decoding import END_MARKER
 from rootline.errors import IncompleteReply
+from rootline.frames import kept_exact
 from rootline.transport import ARROW, Reply, Request, Transport
 
 
@@ -25,6 +26,6 @@ def _read(reply: Reply) -> tuple[pa.Table, dict[str, Any]]:
         raise IncompleteReply(f"the answer from {reply.url} lacks its end")
     try:
         table = pa.ipc.open_stream(body).read_all()
-        return table, json.loads((table.schema.metadata or {})[b"rootline.sql"])
+        return kept_exact(table), json.loads((table.schema.metadata or {})[b"rootline.sql"])
     except (KeyError, OSError, ValueError) as cause:
         raise IncompleteReply(f"the answer from {reply.url} is not whole") from cause

@@ -6,7 +6,7 @@ import warnings
 from collections.abc import Iterable, Mapping
 from dataclasses import replace
 from types import EllipsisType
-from typing import Literal, SupportsIndex, Unpack
+from typing import Any, Literal, SupportsIndex, Unpack
 from urllib.parse import quote
 
 import pyarrow as pa
@@ -298,7 +298,7 @@ class Tree:
             limit=limit,
             **of_filter(kinds, {}),
         )
-        self._warn(reply["unknown_kinds"])
+        self._warn(_that_matter(reply, kinds) if reply["total"] else reply["unknown_kinds"])
         if removed := reply.get("removed_kinds"):
             message = f"the kinds {removed} are left out, since a pruning has not kept their bugs"
             warnings.warn(message, ThinnedWarning, stacklevel=2)
@@ -326,7 +326,7 @@ class Tree:
             against=against.name if isinstance(against, Tree) else against,
             **of_filter(kinds, {}),
         )
-        self._warn(reply["unknown_kinds"])
+        self._warn(_that_matter(reply, kinds))
         return read_causes(reply)
 
     def mark(
@@ -476,3 +476,9 @@ class Tree:
             warnings.warn(
                 f"{self.name} has no event of kind {kind!r}{advice}", UnknownKindWarning, stacklevel=3
             )
+
+
+def _that_matter(reply: Mapping[str, Any], kinds: Kinds) -> dict[str, list[str]]:
+    """Of the unknown kinds. The server always tries `crash`, which a tree need not have."""
+    is_named = "crash" in (kind_names(kinds) or [])
+    return {kind: nearest for kind, nearest in reply["unknown_kinds"].items() if is_named or kind != "crash"}

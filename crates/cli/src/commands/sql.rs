@@ -4,15 +4,19 @@ use std::borrow::Cow;
 use std::io::{self, BufWriter, Write};
 
 use anyhow::{Context, Result, ensure};
+use arrow_schema::DataType::{Int64, UInt64};
+use arrow_schema::Schema;
 use parquet::arrow::ArrowWriter;
 use parquet::basic::{Compression, ZstdLevel};
 use parquet::file::properties::WriterProperties;
 use rootline_client::{Client, SqlAnswer};
-use rootline_protocol::sql::JsonAnswer;
+use rootline_protocol::sql::{JsonAnswer, JsonColumn};
+use serde_json::json;
 use serde_json::value::RawValue;
 
 use crate::filter::{warn_if_thinned, warn_of_kinds};
-use crate::output::{Draft, Escaped, NodeFormat, OutputArgs, count, csv, note};
+use crate::output::csv::{self, Cell};
+use crate::output::{Draft, Escaped, NodeFormat, OutputArgs, count, needs_apostrophe, note};
 
 /// A text column is padded to its longest value, up to this many characters.
 const WIDEST_COLUMN: usize = 80;
@@ -86,18 +90,24 @@ fn write_table(answer: &JsonAnswer, out: &mut impl Write) -> Result<()> {
 }
 
 fn write_csv(answer: &JsonAnswer, is_terminal: bool, out: &mut impl Write) -> Result<()> {
-    let heading = answer.columns.iter().map(|column| Some(Cow::from(&column.name)));
+    let rows = || answer.rows.iter().map(|row| row.iter().map(Box::as_ref).zip(&answer.columns).map(cell_of));
+    // Quotes tell `import` that an apostrophe may not be the text's own.
+    let is_marked = rows().flatten().any(|cell| matches!(cell, Cell::Text(text) if needs_apostrophe(&text)));
+    let names = answer.columns.iter().map(|column| &column.name[..]);
+    let heading = names.map(|name| if is_marked { Cell::Quoted(name) } else { Cell::Text(name.into()) });
     out.write_all(&csv::line(heading, is_terminal))?;
-    for row in &answer.rows {
-        out.write_all(&csv::line(row.iter().map(|value| text_of(value)), is_terminal))?;
-    }
-    Ok(())
+    rows().try_for_each(|row| Ok(out.write_all(&csv::line(row, is_terminal))?))
+}
+
+fn cell_of<'a>((value, column): (&'a RawValue, &JsonColumn)) -> Cell<'a> {
+    let is_number = value.get().starts_with(|first: char| first == '-' || first.is_ascii_digit());
+    let is_bytes = value.get().starts_with('"') && column.data_type.contains("Binary");
+    text_of(value).map_or(Cell::Null, if is_number || is_bytes { Cell::Bare } else { Cell::Text })
 }
 
 fn write_objects(answer: &JsonAnswer, out: &mut impl Write) -> Result<()> {
     refuse_equal_names(answer.columns.iter().map(|column| &column.name))?;
-    let names: Vec<_> =
-        answer.columns.iter().map(|column| serde_json::json!(column.name).to_string()).collect();
+    let names: Vec<_> = answer.columns.iter().map(|column| json!(column.name).to_string()).collect();
     answer.rows.iter().try_for_each(|row| {
         let fields: Vec<_> = names.iter().zip(row).map(|(name, value)| format!("{name}:{value}")).collect();
         Ok(writeln!(out, "{{{}}}", fields.join(","))?)
@@ -108,10 +118,24 @@ fn write_parquet(answer: &SqlAnswer, out: &mut (impl Write + Send)) -> Result<()
     refuse_equal_names(answer.schema.fields().iter().map(|field| field.name()))?;
     let properties =
         WriterProperties::builder().set_compression(Compression::ZSTD(ZstdLevel::default())).build();
-    let mut writer = ArrowWriter::try_new(out, answer.schema.clone(), Some(properties))?;
+    let mut writer = ArrowWriter::try_new(out, for_pandas(answer).into(), Some(properties))?;
     answer.batches.iter().try_for_each(|batch| writer.write(batch))?;
     writer.close()?;
     Ok(())
+}
+
+/// pandas makes floats of a column with a null, which rounds ids and times, unless the file names a nullable type for it.
+fn for_pandas(answer: &SqlAnswer) -> Schema {
+    let has_null = |at: usize| answer.batches.iter().any(|batch| batch.column(at).null_count() > 0);
+    let columns = answer.schema.fields().iter().enumerate().filter(|&(at, _)| has_null(at));
+    let columns = columns.filter(|(_, field)| matches!(field.data_type(), Int64 | UInt64)).map(|(_, field)| {
+        let (name, dtype) = (field.name(), field.data_type().to_string());
+        json!({"name": name, "field_name": name, "pandas_type": dtype.to_lowercase(), "numpy_type": dtype, "metadata": null})
+    });
+    let columns: Vec<_> = columns.collect();
+    let mut schema = Schema::clone(&answer.schema);
+    schema.metadata.insert("pandas", json!({"index_columns": [], "columns": columns}).to_string());
+    schema
 }
 
 /// As those of `a.id` and `b.id` are. A reader of the file would see only one.
@@ -121,4 +145,44 @@ fn refuse_equal_names<'a>(names: impl Iterator<Item = &'a String>) -> Result<()>
         ensure!(seen.insert(name), "two columns are named {name:?}; give one another name with AS");
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow_array::{ArrayRef, Int64Array, RecordBatch, UInt64Array};
+
+    use super::*;
+
+    fn csv_of(data_type: &str, rows: &str) -> String {
+        let columns = json!([{"name": "x", "type": data_type}]);
+        let answer = format!(r#"{{"columns":{columns},"rows":{rows},"thinned":false,"unknown_kinds":{{}}}}"#);
+        let mut out = Vec::new();
+        write_csv(&serde_json::from_str(&answer).unwrap(), false, &mut out).unwrap();
+        String::from_utf8(out).unwrap()
+    }
+
+    #[test]
+    fn in_csv_only_text_gets_an_apostrophe_and_no_line_is_blank() {
+        assert_eq!(csv_of("Float64", "[[-5.0e-9],[null]]"), "x\n-5.0e-9\n\"\"\n");
+        assert_eq!(csv_of("Binary", r#"[["+/8="]]"#), "x\n+/8=\n");
+        assert_eq!(csv_of("Utf8", r#"[["+/8="]]"#), "\"x\"\n'+/8=\n");
+    }
+
+    #[test]
+    fn parquet_names_a_nullable_type_for_large_integers_with_a_null() {
+        let columns: [(_, ArrayRef); 2] =
+            [("id", Arc::new(UInt64Array::from(vec![1]))), ("at", Arc::new(Int64Array::from(vec![None])))];
+        let batch = RecordBatch::try_from_iter(columns).unwrap();
+        let answer = SqlAnswer { schema: batch.schema(), batches: vec![batch], caveats: Default::default() };
+        let pandas: serde_json::Value =
+            serde_json::from_str(&for_pandas(&answer).metadata["pandas"]).unwrap();
+        let named = pandas["columns"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(|column| json!([column["name"], column["numpy_type"]]));
+        assert_eq!(Vec::from_iter(named), [json!(["at", "Int64"])]);
+    }
 }

@@ -1,5 +1,7 @@
 //! Nodes as CSV: one row for each event, or for a node without any.
 
+use std::borrow::Cow;
+
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use rootline_protocol::Rows;
@@ -71,18 +73,32 @@ pub fn rows(rows: &Rows, shape: &Shape, is_terminal: bool) -> Vec<u8> {
     out.bytes
 }
 
-/// Any other row. `None` is an empty cell, and an empty text is in quotes.
-pub fn line(cells: impl Iterator<Item = Option<impl AsRef<str>>>, is_terminal: bool) -> Vec<u8> {
+pub enum Cell<'a> {
+    Null,
+    Text(Cow<'a, str>),
+    /// Text that is in quotes whatever it holds.
+    Quoted(&'a str),
+    /// A number, or base64. Either may begin with a sign, but has none of the marks that make a formula call anything.
+    Bare(Cow<'a, str>),
+}
+
+/// Any other row. An empty text is in quotes, and so is a lone null, since readers pass over a blank line.
+pub fn line<'a>(cells: impl Iterator<Item = Cell<'a>>, is_terminal: bool) -> Vec<u8> {
     let mut line = Cells { bytes: Vec::new(), is_terminal };
     for (at, cell) in cells.enumerate() {
         if at > 0 {
             line.comma();
         }
-        match cell.as_ref().map(AsRef::as_ref) {
-            None => &mut line,
-            Some("") => line.raw(b"\"\""),
-            Some(text) => line.name(text.as_bytes()),
+        match cell {
+            Cell::Null => &mut line,
+            Cell::Text(text) | Cell::Bare(text) if text.is_empty() => line.raw(b"\"\""),
+            Cell::Text(text) => line.name(text.as_bytes()),
+            Cell::Quoted(text) => line.escaped(text, true),
+            Cell::Bare(text) => line.raw(text.as_bytes()),
         };
+    }
+    if line.bytes.is_empty() {
+        line.raw(b"\"\"");
     }
     line.raw(b"\n");
     line.bytes
@@ -122,14 +138,14 @@ impl Cells {
         let is_special = |byte: &u8| matches!(byte, ..b' ' | b',' | b';' | b'"' | 0x7f..);
         let is_plain = text.first().is_none_or(u8::is_ascii_alphanumeric)
             && !text.iter().fold(false, |any, byte| any | is_special(byte));
-        Some(if is_plain { self.raw(text) } else { self.escaped(str::from_utf8(text).ok()?) })
+        Some(if is_plain { self.raw(text) } else { self.escaped(str::from_utf8(text).ok()?, false) })
     }
 
-    fn escaped(&mut self, text: &str) -> &mut Self {
+    fn escaped(&mut self, text: &str, is_quoted: bool) -> &mut Self {
         let apostrophe: &[u8] = if needs_apostrophe(text) { b"'" } else { b"" };
         let escaped = self.is_terminal.then(|| Escaped(text.as_bytes()).to_string());
         let text = escaped.as_deref().unwrap_or(text).as_bytes();
-        if !needs_quotes(text) {
+        if !is_quoted && !needs_quotes(text) {
             return self.raw(apostrophe).raw(text);
         }
         self.raw(b"\"").raw(apostrophe);

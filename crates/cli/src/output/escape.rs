@@ -48,7 +48,7 @@ pub fn from_spreadsheet_text(cell: &str) -> &str {
 
 /// True of text that a spreadsheet would run as a formula, and of text that looks as if it had been given an apostrophe
 /// for that, so that [`from_spreadsheet_text`] can take it off again.
-pub(super) fn needs_apostrophe(text: &str) -> bool {
+pub fn needs_apostrophe(text: &str) -> bool {
     let text = text.trim_start_matches('\'');
     let unpadded = text.trim_start_matches(|letter: char| letter.is_whitespace() || letter == '\u{feff}');
     let is_formula = text.starts_with(['\t', '\r']) || unpadded.starts_with(['=', '+', '-', '@']);

@@ -20,7 +20,7 @@ use serde::Serialize;
 
 pub use destination::{OutputArgs, refuse_compressed};
 pub use draft::Draft;
-pub use escape::{Escaped, from_spreadsheet_text};
+pub use escape::{Escaped, from_spreadsheet_text, needs_apostrophe};
 pub use export::{NodeFormat, Shape, write_json_nodes};
 pub use nodes::NodeWriter;
 pub use parallel::Threads;

@@ -98,7 +98,10 @@ async fn the_command_writes_each_format_and_the_client_gives_arrow() {
         words.split_whitespace().collect::<Vec<_>>().join(" "),
         format!(r"id body n nothing {crash} =1+1, \x1b[2J 0")
     );
-    assert_eq!(print("csv").await, format!("id,body,n,nothing\n{crash},\"'=1+1, \x1b[2J\",0,\n"));
+    assert_eq!(
+        print("csv").await,
+        format!("\"id\",\"body\",\"n\",\"nothing\"\n{crash},\"'=1+1, \x1b[2J\",0,\n")
+    );
     assert_eq!(
         print("jsonl").await,
         format!(r#"{{"id":"{crash}","body":"=1+1, \u001b[2J","n":"0","nothing":null}}"#) + "\n"
