@@ -35,7 +35,7 @@ rest went into reading the files and targets of 0.9.0.
 | An empty key in CSV | `""`, which counts only beside a birth without quotes | A lone apostrophe. It survives other programs, but they all read it as text. `""` alone would give every node an empty key after a program that quotes all cells |
 
 A tree that a release before 0.8.0 filled has no records, and has the same bytes as one that writers filled. Refusing its look-alike roots would refuse the
-ordinary copy of one campaign into another. So that is a limit.
+ordinary copy of one campaign into another. So that was a limit, until [it was refused in old trees only](bugs/old-imports-left-no-records.md).
 
 ## When records are lost
 

@@ -116,12 +116,17 @@ impl Client {
 
     /// Which of the trees that have had this name is the present one.
     pub async fn incarnation(&self, tree: &str) -> Result<Incarnation> {
-        Ok(self.json::<TreeIncarnation>(on_tree(Method::GET, tree, "/incarnation")?).await?.incarnation)
+        Ok(self.identify(tree).await?.incarnation)
+    }
+
+    /// The tree's incarnation, origin and revision, as of one moment.
+    pub async fn identify(&self, tree: &str) -> Result<TreeIncarnation> {
+        self.json(on_tree(Method::GET, tree, "/incarnation")?).await
     }
 
     /// The incarnation that the tree was created with, which every restore keeps.
     pub async fn origin(&self, tree: &str) -> Result<Incarnation> {
-        let found: TreeIncarnation = self.json(on_tree(Method::GET, tree, "/incarnation")?).await?;
+        let found = self.identify(tree).await?;
         Ok(found.origin.unwrap_or(found.incarnation))
     }
 

@@ -67,6 +67,9 @@ pub struct TreeIncarnation {
     pub origin: Option<Incarnation>,
     /// Of its policy, close and prunings. Null if the tree's descriptor is damaged.
     pub revision: Option<Revision>,
+    /// A release before 0.10.0 has created it, so it may have imported nodes whose births were not recorded.
+    #[serde(default)]
+    pub predates_births: bool,
 }
 
 /// The tree as the caller of a close, pruning, policy or drop saw it.

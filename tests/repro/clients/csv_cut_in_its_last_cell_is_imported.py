@@ -1,4 +1,4 @@
-"""A CSV file is cut inside the last cell of its last row. `import` saves the cut body, with exit code 0.
+"""A CSV file is cut inside the last cell of its last row. `import` saves the cut body, with a warning and exit code 0.
 
 Promise: cli.md (a malformed row is named, and nothing is imported).
 Cause: it has the same bytes as a whole file without a last line end, which RFC 4180 allows.
@@ -6,7 +6,7 @@ Expected: the file is refused.
 --control: the cell is in quotes.
 """
 
-# Limit: `import` cannot see that a CSV file is cut inside the last cell of a row, unless that cell is in quotes.
+# Limit: `import` cannot see that a CSV file is cut inside the last cell of a row, unless that cell is in quotes or Rootline wrote the file.
 
 from rig import *
 

@@ -1,4 +1,4 @@
-"""The descriptor of a tree's records of copies is damaged, and the operator drops them as docs/operating/operating.md says. Later the tree is dropped and
+"""The descriptor of a tree's records of copies is damaged, and the operator drops them after their tree, as docs/operating/operating.md says. Later the tree is dropped and
 copied into again. If that descriptor is damaged a second time, within about 25 days, its drop ends each node that has seen it.
 
 Promises: no process ends by itself (F8); a damaged descriptor costs only its tree (docs/internals/promises.md).
@@ -25,6 +25,8 @@ def copy():
 
 def damage_and_drop_the_records():
     assert call(c.url("store0"), "PUT", f"/rootline/catalog/{RECORDS}", b"damaged")[0] == 200
+    assert call(url, "DELETE", f"/v1/trees/{RECORDS}")[0] == 409, "they go only with their tree"
+    print(call(url, "DELETE", "/v1/trees/t")[:2])
     status, reply, _ = call(url, "DELETE", f"/v1/trees/{RECORDS}")
     print(status, reply.decode())
     return status

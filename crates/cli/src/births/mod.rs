@@ -12,6 +12,7 @@
 mod index;
 mod name;
 mod old_records;
+mod pinned;
 mod records;
 
 use std::iter::once;
@@ -20,14 +21,15 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use rootline_client::Client;
-use rootline_protocol::NodeId;
 use rootline_protocol::identity::Incarnation;
+use rootline_protocol::{Code, NodeId};
 
 pub use self::index::Runs;
 use self::index::{Entry, Index};
 pub use self::name::{DRAWN_IDS, Name, TreeName};
-pub use self::records::{READS_IN_FLIGHT, Record, Records};
-use crate::exit::is_retryable;
+pub use self::pinned::Pinned;
+pub use self::records::{Last, READS_IN_FLIGHT, Record, Records};
+use crate::exit::{has_code, is_retryable};
 use crate::output::note;
 
 /// Leads from a tree's ids to births.
@@ -41,8 +43,16 @@ pub struct Births {
 }
 
 impl Births {
-    /// For nodes that have been read already, since a record is written before its nodes.
-    pub async fn read(client: &Client, tree: &str, origin: Incarnation) -> Result<Births> {
+    /// For nodes that have been read since the tree was pinned, since a record is written before its nodes. They lie on
+    /// the paths to the `leaves`, or in a snapshot.
+    pub async fn read(client: &Client, pinned: &Pinned, leaves: &[NodeId]) -> Result<Births> {
+        let births = Births::of_records(client, pinned).await;
+        // A drop takes the tree before its records. So if the tree is still there, none were missing for that reason.
+        pinned.confirm(client, leaves.iter().copied()).await?;
+        births
+    }
+
+    async fn of_records(client: &Client, &Pinned { ref tree, origin, .. }: &Pinned) -> Result<Births> {
         let records = Records::list(client, tree, origin).await?;
         let (all, may_lack_some) = tokio::try_join!(records.read_all(), records.may_lack_some())?;
         let births = Births::new(origin, &all);
@@ -50,10 +60,14 @@ impl Births {
     }
 
     /// The same, or `None` if the records are damaged. That must not keep the nodes from being read.
-    pub async fn for_output(client: &Client, tree: &str) -> Result<Option<Arc<Births>>> {
-        match Births::read(client, tree, client.origin(tree).await?).await {
+    pub async fn for_output(
+        client: &Client,
+        pinned: &Pinned,
+        leaves: &[NodeId],
+    ) -> Result<Option<Arc<Births>>> {
+        match Births::read(client, pinned, leaves).await {
             Ok(births) => Ok(Some(births.into())),
-            Err(error) if is_retryable(&error) => Err(error),
+            Err(error) if is_retryable(&error) || has_code(&error, Code::UnknownTree) => Err(error),
             Err(error) => {
                 note(format!(
                     "warning: the births are left out, since their records are unreadable: {error:#}"
@@ -138,6 +152,10 @@ impl Provenance {
     pub fn names_of(&self, id: NodeId) -> impl Iterator<Item = Name> {
         let entries = self.births.recorded.at(id).chain(self.aliases.at(id));
         once(Name { tree: self.tree(), id }).chain(entries.map(move |entry| entry.name_of(id)))
+    }
+
+    pub fn has_record_of(&self, id: NodeId) -> bool {
+        self.births.was_sent(id) || self.names_of(id).count() > 1
     }
 
     /// False for a node from a file without births, which may stand for a node of any tree.

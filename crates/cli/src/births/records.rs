@@ -9,6 +9,7 @@ use rootline_client::Client;
 use rootline_protocol::identity::Incarnation;
 use rootline_protocol::{Batch, COPIED_IDS, Code, CopiedIds, Event, NodeId, PathQuery, copies_tree};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Runs, old_records};
 use crate::exit::has_code;
@@ -58,6 +59,15 @@ impl Record {
     }
 }
 
+/// The newest record. Its id alone does not name it, since a restore or a failover gives that id out again.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Last {
+    pub id: NodeId,
+    /// See [`Record::stream`].
+    pub stream: Option<(NodeId, u32)>,
+    checksum: u64,
+}
+
 /// Those that one target had when they were listed.
 pub struct Records<'a> {
     client: &'a Client,
@@ -67,6 +77,8 @@ pub struct Records<'a> {
     /// In order, which across streams is not that of the turns.
     ids: Vec<NodeId>,
     has_tree: bool,
+    /// A pruning may have removed some.
+    is_thinned: bool,
 }
 
 impl<'a> Records<'a> {
@@ -77,23 +89,27 @@ impl<'a> Records<'a> {
     /// This changes nothing, and so needs only the right to read.
     pub async fn list(client: &'a Client, target: &str, origin: Incarnation) -> Result<Records<'a>> {
         let Some(tree) = copies_tree(target) else {
-            return Ok(Records { client, tree: target.into(), origin, ids: Vec::new(), has_tree: false });
+            let (ids, has_tree, is_thinned) = Default::default();
+            return Ok(Records { client, tree: target.into(), origin, ids, has_tree, is_thinned });
         };
-        let (mut ids, has_tree) = match client.find_key(&tree, &origin.to_string()).await {
-            Err(error) if error.code == Code::UnknownTree => (Vec::new(), false),
-            ids => (ids?, true),
+        let found = match client.key_matches(&tree, &origin.to_string()).await {
+            Err(error) if error.code == Code::UnknownTree => None,
+            found => Some(found?),
         };
+        let mut ids = Vec::from_iter(found.iter().flat_map(|found| &found.ids).map(|id| id.0));
         ids.sort_unstable();
-        Ok(Records { client, tree, origin, ids, has_tree })
+        let (has_tree, is_thinned) = (found.is_some(), found.is_some_and(|found| found.thinned));
+        Ok(Records { client, tree, origin, ids, has_tree, is_thinned })
     }
 
     pub fn count(&self) -> u32 {
         self.ids.len() as u32
     }
 
-    /// Whether a recovery has given up appends of their tree. The target may have kept the nodes that those described.
+    /// Whether a recovery or a pruning has given up nodes of their tree. The target may have kept the nodes that those described.
     pub async fn may_lack_some(&self) -> Result<bool> {
-        Ok(self.has_tree && !self.client.tree_status(&self.tree).await?.recoveries.is_empty())
+        Ok(self.is_thinned
+            || (self.has_tree && !self.client.tree_status(&self.tree).await?.recoveries.is_empty()))
     }
 
     pub async fn read_all(&self) -> Result<Vec<Record>> {
@@ -107,13 +123,14 @@ impl<'a> Records<'a> {
         Ok(old)
     }
 
-    /// With its id. Of an old record, only the stream is right.
-    pub async fn last(&self) -> Result<Option<(NodeId, Record)>> {
+    pub async fn last(&self) -> Result<Option<Last>> {
         let mut lasts = Vec::new();
         for &id in self.ids.chunk_by(|a, b| a + 1 == *b).filter_map(<[_]>::last) {
-            lasts.push((id, self.decode(&self.read(id).await?, &[])?));
+            let stored = self.read(id).await?;
+            let Record { turn, stream, .. } = self.decode(&stored, &[])?;
+            lasts.push((turn, Last { id, stream, checksum: xxh3_64(&stored.bytes) }));
         }
-        Ok(lasts.into_iter().max_by_key(|(_, record)| record.turn))
+        Ok(lasts.into_iter().max_by_key(|&(turn, _)| turn).map(|(_, last)| last))
     }
 
     async fn read(&self, id: NodeId) -> Result<Stored> {

@@ -28,7 +28,7 @@ pub async fn run(client: Client, Args { from, to, leaves, stated }: Args) -> Res
     let read = async |ids: &[NodeId]| Paths::read(&client, &from, ids, &progress).await;
     let paths = with_ids(&client, &from, &leaves.names()?, leaves.numbers(), read).await?;
     let target = Target { client: &client, tree: &to, stated, progress: &progress };
-    let added = target.add(Source::Tree(&paths)).await.map_err(|error| {
+    let added = target.add(Source::Tree(&paths), None).await.map_err(|error| {
         let stopped = "the copy stopped; the same command continues it";
         let outcome = if is_retryable(&error) { stopped } else { "the copy failed" };
         error.context(outcome)

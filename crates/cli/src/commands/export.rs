@@ -15,7 +15,7 @@ use rootline_client::{Client, Export};
 use rootline_protocol::{EventFilter, Format, NodeId, Rows, reply};
 use tokio::task::block_in_place;
 
-use crate::births::Births;
+use crate::births::{Births, Pinned};
 use crate::exit::interruption;
 use crate::filter::{check_kinds, kind_set, warn_if_thinned};
 use crate::import::Progress;
@@ -52,6 +52,7 @@ pub struct Args {
 
 pub async fn run(client: Client, args: Args) -> Result<()> {
     let (format, tree, started) = (args.format()?, &args.tree, Instant::now());
+    let pinned = Pinned::new(&client, tree).await?;
     let plan = async |top: &[NodeId]| {
         let top = top.first().copied();
         Ok((top, client.plan_export(tree, top, args.since.as_deref()).await?))
@@ -63,7 +64,7 @@ pub async fn run(client: Client, args: Args) -> Result<()> {
     export.kinds = kind_set(&args.kinds);
     check_kinds(&client, tree, &EventFilter { kinds: export.kinds.clone(), ..EventFilter::default() }, &[])
         .await?;
-    let shape = Shape { has_parents: true, births: Births::for_output(&client, tree).await? };
+    let shape = Shape { has_parents: true, births: Births::for_output(&client, &pinned, &[]).await? };
     let (since, name) = (export.plan.since.clone(), args.output.display());
     // Caught only to remove the draft. A write to a full pipe would never look at it.
     let interrupted = OptionFuture::from((!args.is_piped()).then(interruption).transpose()?);

@@ -41,12 +41,15 @@ pub async fn run(client: Client, Args { tree, file, stated, options }: Args) -> 
     };
     let plan = prepare.await.with_context(|| format!("nothing was imported from {name}"))?;
     let target = Target { client: &client, tree: &tree, stated, progress: &progress };
-    let added = target.add(Source::File(&plan, &options)).await.map_err(|error| {
-        let stopped = "the import stopped; the same command continues it";
-        let outcome = if is_retryable(&error) { stopped } else { "the import failed" };
-        error.context(outcome)
-    })?;
+    let added = target.add(Source::File(&plan, &options), saved.map(|saved| saved.pinned)).await.map_err(
+        |error| {
+            let stopped = "the import stopped; the same command continues it";
+            let outcome = if is_retryable(&error) { stopped } else { "the import failed" };
+            error.context(outcome)
+        },
+    )?;
     drop(progress);
+    options.guesses.warn();
     added.warn_of_shared_key(&tree);
 
     let content =

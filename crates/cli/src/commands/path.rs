@@ -8,7 +8,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use rootline_client::Client;
 use rootline_protocol::{Keys, Leaves, NodeId, PathQuery, PathsQuery};
 
-use crate::births::Births;
+use crate::births::{Births, Pinned};
 use crate::filter::{FilterArgs, check_kinds, keeps_only_matching};
 use crate::nodes::{ManyNodes, Numbers, with_ids};
 use crate::output::{NodeFormat, OutputArgs, Shape, count, note};
@@ -118,14 +118,15 @@ pub async fn run(client: Client, args: Args) -> Result<()> {
         (_, Some(id)) => (id.to_string(), Numbers::Ids),
         _ => (args.node.unwrap_or_default(), Numbers::Unsaid { for_id: "--id", for_key: "--key" }),
     };
-    let read = async |ids: &[NodeId]| Ok(client.path_in_parts(&tree, ids[0], &query).await?);
-    let (summary, parts) = with_ids(&client, &tree, &[leaf], numbers, read).await?;
+    let read = async |ids: &[NodeId]| Ok((ids[0], client.path_in_parts(&tree, ids[0], &query).await?));
+    let pinned = pin_for_births(&client, &tree, &output).await?;
+    let (leaf, (summary, parts)) = with_ids(&client, &tree, &[leaf], numbers, read).await?;
     let parts = Vec::from_iter(parts.into_iter().map(Arc::unwrap_or_clone));
     check_kinds(&client, &tree, &query.filter, &Vec::from_iter(&parts)).await?;
     let payloads = parts.iter().flat_map(|rows| rows.payloads.iter());
     let events = (is_text && (output.is_terminal() || summary.rows == 0))
         .then(|| payloads.flat_map(|payload| payload.raw_events()).count());
-    output.write_nodes(parts, shape(&client, &tree, &output, false).await?, shows_names)?;
+    output.write_nodes(parts, shape(&client, pinned, &[leaf], false).await?, shows_names)?;
     if let Some(events) = events {
         note(format!(
             "{} on a path of {}.",
@@ -142,16 +143,28 @@ pub async fn union(client: Client, args: UnionArgs) -> Result<()> {
     let path = PathQuery { kept_parents, matching_only: path.matching_only || kept_parents, ..path };
     let read = async |ids: &[NodeId]| {
         let query = PathsQuery { leaves: Leaves::Ids(ids.into()), path: path.clone() };
-        Ok(client.paths_into(&tree, &query, Vec::new).await?)
+        Ok((ids.to_vec(), client.paths_into(&tree, &query, Vec::new).await?))
     };
-    let parts = with_ids(&client, &tree, &names, leaves.numbers(), read).await?;
+    let pinned = pin_for_births(&client, &tree, &output).await?;
+    let (leaves, parts) = with_ids(&client, &tree, &names, leaves.numbers(), read).await?;
     check_kinds(&client, &tree, &path.filter, &Vec::from_iter(&parts)).await?;
-    output.write_nodes(parts, shape(&client, &tree, &output, true).await?, true)
+    output.write_nodes(parts, shape(&client, pinned, &leaves, true).await?, true)
 }
 
 /// Text cannot be imported, so it has no births.
-async fn shape(client: &Client, tree: &str, output: &OutputArgs, has_parents: bool) -> Result<Shape> {
-    let births =
-        if output.format() == NodeFormat::Text { None } else { Births::for_output(client, tree).await? };
+async fn pin_for_births(client: &Client, tree: &str, output: &OutputArgs) -> Result<Option<Pinned>> {
+    Ok(if output.format() == NodeFormat::Text { None } else { Some(Pinned::new(client, tree).await?) })
+}
+
+async fn shape(
+    client: &Client,
+    pinned: Option<Pinned>,
+    leaves: &[NodeId],
+    has_parents: bool,
+) -> Result<Shape> {
+    let births = match pinned {
+        Some(pinned) => Births::for_output(client, &pinned, leaves).await?,
+        None => None,
+    };
     Ok(Shape { has_parents, births })
 }

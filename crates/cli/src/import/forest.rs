@@ -34,6 +34,8 @@ pub struct Nodes {
     pub largest: usize,
     /// Each one's id in its source. An edge list has none.
     pub ids: Vec<NodeId>,
+    /// Each one's depth there, or [`NONE`]. It ends before the roots that have no row.
+    depths: Vec<u32>,
     /// It ends with the last node that has one.
     pub births: Vec<Option<Name>>,
     /// They are named by ids of another tree, and not by keys.
@@ -66,6 +68,7 @@ impl Nodes {
             events: 0,
             largest,
             ids,
+            depths: Vec::new(),
             is_export: true,
             payloads,
             spans: vec![(0, Span::default())],
@@ -98,6 +101,7 @@ impl Nodes {
             if has_ids {
                 nodes.ids.reserve_exact(count as usize - nodes.ids.len());
                 nodes.ids.extend(tally.ids);
+                nodes.depths.extend(tally.depths);
             }
             if !tally.births.is_empty() {
                 // An edge list was joined to the export.
@@ -138,6 +142,27 @@ impl Nodes {
             ),
             None => Ok(()),
         }
+    }
+
+    /// A node of a tree lies right below its parent. Another program's nodes may have any depths.
+    pub fn refuse_gaps(&self, parents: &[u32]) -> Result<()> {
+        for (node, (&depth, &parent)) in self.depths.iter().zip(parents).enumerate() {
+            let above = self.depths.get(parent as usize).copied().unwrap_or(NONE);
+            let is_of_a_tree =
+                || DRAWN_IDS.contains(&self.ids[node]) || self.births.get(node).is_some_and(Option::is_some);
+            ensure!(
+                depth == NONE || depth <= above.saturating_add(1) || !is_of_a_tree(),
+                "the node {} has the depth {depth} and its parent has {above}, so the nodes between them were left out, \
+                 as by `paths --kept-parents`; export the paths with all their nodes",
+                self.name(node as u32)?
+            );
+        }
+        Ok(())
+    }
+
+    /// The nodes that have no parent in the file, but had one in their source.
+    pub fn tops<'a>(&'a self, parents: &'a [u32]) -> impl Iterator<Item = usize> + 'a {
+        (0..self.depths.len()).filter(|&node| parents[node] == NONE && (1..NONE).contains(&self.depths[node]))
     }
 
     /// Each node's parent, in the file or else in the `tree`. A name is taken as written if a node has it, so `1.0` and

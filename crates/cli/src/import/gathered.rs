@@ -14,6 +14,7 @@ pub struct Gathered {
     /// Only where it is not the name, as in an export.
     other_key: Option<Option<String>>,
     pub birth: Option<Name>,
+    pub depth: Option<u32>,
     pub parent: String,
     pub has_parent_list: bool,
     /// Of its first row.
@@ -36,6 +37,7 @@ impl Gathered {
             name: row.name.into(),
             other_key: (row.key() != Some(row.name)).then(|| row.key().map(String::from)),
             birth: row.birth,
+            depth: row.depth,
             parent: row.parent.into(),
             has_parent_list: row.has_parent_list,
             place: row.place,

@@ -5,6 +5,7 @@ use rootline_protocol::{NodeId, limits};
 
 use super::forest::{FROM_LIST, id_of, numbered, unnumbered};
 use super::gathered::Gathered;
+use super::order::NONE;
 use super::sorter::Sorter;
 use super::source::{Row, SortedRows};
 use super::spill::{Records, Span, Spool};
@@ -36,6 +37,8 @@ pub struct Tally {
     pub begins_with_export: bool,
     /// Empty unless the file has an export.
     pub ids: Vec<NodeId>,
+    /// Beside the ids. [`NONE`] if the file gives none.
+    pub depths: Vec<u32>,
     /// It ends with the last node that has one.
     pub births: Vec<Option<Name>>,
 }
@@ -71,6 +74,7 @@ impl Gathering<'_> {
                     )?;
                 }
                 tally.ids.extend(self.rows.has_export.then(|| id_of(&node.name)));
+                tally.depths.extend(self.rows.has_export.then(|| node.depth.unwrap_or(NONE)));
                 if node.birth.is_some() {
                     tally.births.resize(tally.count as usize, None);
                     tally.births.push(node.birth);

@@ -7,10 +7,14 @@ use indicatif::HumanBytes;
 use rlimit::Resource;
 use sysinfo::System;
 
-use crate::output::Threads;
+use crate::output::{Threads, count};
 
 /// For the sorts, the longest row and the batches in flight.
 const BUFFER_BYTES: u64 = 192 << 20;
+/// Ordering takes five numbers for each node.
+const BYTES_A_NODE: u64 = 20;
+/// An exported node's birth and its ids in both trees, what the target has for it, and its part of the record.
+const BYTES_AN_ID: u64 = 112;
 /// Memory is taken in about this many pieces. The allocator may grant those, and deny their sum as one.
 const PIECES: u64 = 6;
 /// A thread usually needs 40 MB, but may meet the largest node.
@@ -36,6 +40,12 @@ impl Memory {
         Threads(cores.min(room as usize).clamp(1, MOST_THREADS))
     }
 
+    /// For a plan of at least so many nodes.
+    pub fn check_nodes(self, nodes: u64, have_ids: bool) -> Result<()> {
+        let bytes = nodes.saturating_mul(if have_ids { BYTES_AN_ID } else { BYTES_A_NODE });
+        self.check(bytes, &format!("ordering {}", count(nodes, "node")))
+    }
+
     /// `doing` takes `bytes` beside the buffers.
     pub fn check(self, bytes: u64, doing: &str) -> Result<()> {
         let needed = BUFFER_BYTES.saturating_add(bytes);
@@ -57,6 +67,17 @@ impl Memory {
 mod tests {
     use super::*;
     use crate::import::{Options, Plan, Progress};
+
+    #[test]
+    fn an_export_that_does_not_fit_is_refused_before_its_end_is_read() {
+        let rows = String::from_iter((0..70_000).map(|id| format!("0,{id},,\n")));
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, format!("depth,id,parent,key\n{rows}\"never closed")).unwrap();
+        let memory = Memory(BUFFER_BYTES + 60_000 * BYTES_AN_ID);
+        let plan = Plan::new(file.path(), &Options::default(), None, memory, &Progress::new());
+        let refusal = format!("{:#}", plan.err().unwrap());
+        assert!(refusal.contains("ordering 65,536 nodes takes"), "{refusal}");
+    }
 
     #[test]
     fn a_file_that_does_not_fit_in_the_machine_is_refused() {

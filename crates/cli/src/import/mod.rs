@@ -5,6 +5,7 @@ mod blocks;
 mod forest;
 mod gathered;
 mod gathering;
+mod guesses;
 mod memory;
 mod options;
 mod order;

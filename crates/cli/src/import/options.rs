@@ -1,5 +1,6 @@
 //! What the user says about a file that could be read in several ways. Each refusal names the option to add.
 
+use super::guesses::Guesses;
 use super::source::Naming;
 
 #[derive(clap::Args, Default)]
@@ -32,6 +33,18 @@ pub struct Options {
     /// The word for an empty cell in a text table, or '' if there is none
     #[arg(long, value_name = "WORD")]
     pub null: Option<String>,
+    /// What to do with the ' before a text such as '=1+1, which Rootline's CSV puts there for spreadsheets
+    #[arg(long, value_name = "WHAT")]
+    pub apostrophes: Option<Apostrophes>,
+    /// What was taken for granted, for want of an option.
+    #[arg(skip)]
+    pub guesses: Guesses,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Apostrophes {
+    Keep,
+    Strip,
 }
 
 #[derive(Clone, Copy, clap::Args)]

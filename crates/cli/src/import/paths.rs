@@ -12,11 +12,10 @@ use tokio::task::block_in_place;
 
 use super::forest::{Links, Nodes};
 use super::order::{self, NONE};
-use super::plan::MEMORY_PER_ID;
 use super::sorter::Sorter;
 use super::spill::{DAMAGED, Spool};
 use super::{Memory, Plan, Progress};
-use crate::births::Births;
+use crate::births::{Births, Pinned};
 
 pub struct Paths {
     pub plan: Plan,
@@ -28,7 +27,7 @@ pub struct Paths {
 impl Paths {
     pub async fn read(client: &Client, tree: &str, leaves: &[NodeId], progress: &Progress) -> Result<Paths> {
         progress.begin("Reading", leaves.len() as u64);
-        let (origin, fetched) = (client.origin(tree).await?, RefCell::new(Ok(Sorter::new())));
+        let (pinned, fetched) = (Pinned::new(client, tree).await?, RefCell::new(Ok(Sorter::new())));
         let (mut unread, mut at_once) = (leaves, limits::UNION_PATHS);
         while !unread.is_empty() {
             let (group, rest) = unread.split_at(at_once.min(unread.len()));
@@ -42,9 +41,9 @@ impl Paths {
                 }
             }
         }
-        let births = Births::read(client, tree, origin).await?;
+        let births = Births::read(client, &pinned, leaves).await?;
         let mut paths = block_in_place(|| plan(tree, fetched.into_inner()?, leaves, progress))?;
-        paths.plan.tree = origin.into();
+        paths.plan.tree = pinned.origin.into();
         paths.plan.births = paths.plan.ids.iter().map(|&id| Some(births.of(id))).collect();
         Ok(paths)
     }
@@ -75,7 +74,7 @@ fn plan(tree: &str, fetched: Sorter, leaves: &[NodeId], progress: &Progress) -> 
             (NodeId::from_be_bytes(id.try_into()?), value.split_first_chunk().context(DAMAGED)?);
         if ids.last() != Some(&id) {
             if ids.len().is_power_of_two() {
-                memory.check(MEMORY_PER_ID * ids.len() as u64, "ordering these paths")?;
+                memory.check_nodes(ids.len() as u64, true)?;
             }
             ids.push(id);
             old_parents.push(NodeId::from_be_bytes(*parent));
@@ -83,6 +82,7 @@ fn plan(tree: &str, fetched: Sorter, leaves: &[NodeId], progress: &Progress) -> 
             payloads.push(&[], payload)?;
         }
     }
+    memory.check_nodes(ids.len() as u64, true)?;
     u32::try_from(ids.len()).context("the paths have more nodes than a stream")?;
     let number =
         |id: NodeId| ids.binary_search(&id).map_err(|_| anyhow!("node {id} is missing from the paths"));

@@ -16,12 +16,6 @@ use super::source::{self, Rows};
 use super::spill::{Cursor, DAMAGED, Records};
 use super::{Lookup, Memory, Options, Progress};
 use crate::births::{DRAWN_IDS, Name, TreeName};
-use crate::output::count;
-
-/// Ordering takes five numbers for each node.
-const MEMORY_PER_NODE: u64 = 20;
-/// A node's birth and its ids in both trees, what the target has for it, and its part of the record.
-pub(super) const MEMORY_PER_ID: u64 = 112;
 
 /// Nodes by position, each after its parent.
 pub struct Plan {
@@ -37,6 +31,8 @@ pub struct Plan {
     pub(super) births: Vec<Option<Name>>,
     /// The parents that a later export only names: each one's id in the source, and in the target.
     pub(super) outside: Vec<(NodeId, NodeId)>,
+    /// In order, the positions of the roots that had a parent in the source, as the top of a subtree had.
+    pub(super) tops: Vec<u32>,
     /// See [`Rows::has_exponents`].
     pub(super) has_exponents: bool,
     /// From position and parent to payload.
@@ -72,12 +68,11 @@ impl Plan {
         let mut reader = Rows::new(options, memory, memory.threads());
         let place = source::read(file, &progress.bar, &mut reader)?;
         let (has_exponents, rows) = (reader.has_exponents, reader.finish()?);
+        rows.apostrophes.check(place)?;
 
-        let check_memory = |nodes: &Nodes| {
-            let doing = format!("ordering its {}", count(nodes.count.into(), "node"));
-            let each = if nodes.ids.is_empty() { MEMORY_PER_NODE } else { MEMORY_PER_ID };
-            memory.check(each * u64::from(nodes.count), &doing)
-        };
+        // An edge list's nodes take no memory until they are counted.
+        memory.check_nodes(rows.exported_nodes, true)?;
+        let check_memory = |nodes: &Nodes| memory.check_nodes(nodes.count.into(), !nodes.ids.is_empty());
         progress.begin("Gathering", rows.count);
         let (mut nodes, children) =
             Nodes::gather(Gathering { rows: &rows, place, options, memory, progress })?;
@@ -89,6 +84,7 @@ impl Plan {
         if nodes.count > listed {
             check_memory(&nodes)?;
         }
+        nodes.refuse_gaps(&links.parents)?;
         match order::positions(&links.parents, limits::PATH_NODES) {
             Ok(positions) => {
                 Ok(Plan { has_exponents, ..Plan::of_nodes(&nodes, links, &positions, progress)? })
@@ -119,8 +115,15 @@ impl Plan {
         nodes.ids.iter().zip(positions).for_each(|(&id, &position)| ids[position as usize] = id);
         let mut births = vec![None; if nodes.births.is_empty() { 0 } else { positions.len() }];
         nodes.births.iter().zip(positions).for_each(|(&birth, &position)| births[position as usize] = birth);
+        let has_saved_parent =
+            |node| saved_parents.binary_search_by_key(&node, |&(child, _)| child as usize).is_ok();
+        let mut tops = Vec::from_iter(
+            nodes.tops(&parents).filter(|&node| !has_saved_parent(node)).map(|node| positions[node]),
+        );
+        tops.sort_unstable();
         Ok(Plan {
             ids,
+            tops,
             tree: nodes.tree(),
             births,
             outside,

@@ -6,6 +6,7 @@ use arrow_cast::parse::{parse_decimal, string_to_datetime};
 use chrono::Utc;
 
 use super::Options;
+use super::guesses::Guess;
 
 /// From here on, a 64-bit float cannot tell neighbouring integers apart.
 const EXACT_FLOATS: f64 = (1u64 << 53) as f64;
@@ -36,22 +37,26 @@ pub fn whole_number(text: &str, options: &Options) -> Result<Option<i64>> {
         number.abs() < EXACT_FLOATS,
         "{text} was written as a float, and may have lost digits; write the column as integers or text"
     );
-    ensure!(
-        options.exact_numbers || !is_shortened(text),
-        "{text} does not show all its places, so it may have lost digits; write the column as integers, or add \
-         --exact-numbers if the places that it leaves out are zeros"
-    );
+    if !options.exact_numbers && is_shortened(text) {
+        let doubt = || {
+            format!(
+                "{text} does not show all its places, so it may have lost digits; write the column as integers, or add \
+                 --exact-numbers if the places that it leaves out are zeros"
+            )
+        };
+        // R writes 100000 as `1e+05`, and no usual format rounds to one digit but a spreadsheet's `2E+09`.
+        ensure!(text.trim_start_matches('-').find('e') == Some(1), doubt());
+        options.guesses.note(Guess::OneDigit, doubt);
+    }
     let exact = parse_decimal::<Decimal128Type>(text, 38, PLACES).ok();
     Ok((exact == Some(number as i128 * 10i128.pow(PLACES as u32))).then_some(number as i64))
 }
 
-/// Whether it leaves out places, which may have been zeros or may have been rounded away. The exception is R's `1e+05`,
-/// since no usual format rounds to one digit but a spreadsheet's `2E+09`.
+/// Whether it leaves out places, which may have been zeros or may have been rounded away.
 fn is_shortened(text: &str) -> bool {
     let Some((mantissa, exponent)) = text.split_once(['e', 'E']) else { return false };
     let places = mantissa.split_once('.').map_or(0, |(_, fraction)| fraction.len());
-    let is_one_digit = mantissa.trim_start_matches('-').len() == 1 && !text.contains('E');
-    !is_one_digit && exponent.parse().is_ok_and(|exponent: usize| places < exponent)
+    exponent.parse().is_ok_and(|exponent: usize| places < exponent)
 }
 
 /// Without a unit, a time is a whole number. With one, it is a date or a number of seconds.

@@ -178,3 +178,28 @@ async fn a_type_that_import_does_not_know_is_refused() {
     world.write("file", writer.unwrap().into_inner().unwrap());
     world.program().fails(&["import", "t", "file"], 1, &["BSON"]).await;
 }
+
+#[tokio::test]
+async fn a_column_without_any_event_may_have_any_type() {
+    let world = World::start().await;
+    let empty_lists = |item: DataType| {
+        let (field, values) = (Field::new_list_field(item.clone(), true), new_empty_array(&item));
+        let empty =
+            FixedSizeListArray::try_new_with_length(field.clone().into(), 0, values, None, 1).unwrap();
+        arrow_cast::cast(&empty, &DataType::List(field.into())).unwrap()
+    };
+    for events in [empty_lists(DataType::Null), empty_lists(DataType::Int32), Arc::new(NullArray::new(1))] {
+        let text = |text: &str| Arc::new(StringArray::from(vec![text])) as ArrayRef;
+        let batch = RecordBatch::try_from_iter_with_nullable([
+            ("key", text("z"), true),
+            ("parent_key", text(""), true),
+            ("events", events, true),
+        ]);
+        let batch = batch.unwrap();
+        let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), None).unwrap();
+        writer.write(&batch).unwrap();
+        world.write("file", writer.into_inner().unwrap());
+        world.program().ok(&["import", "t", "file"]).await;
+        assert_eq!(world.program().content("t", "z").await, json!([["z", []]]));
+    }
+}

@@ -209,7 +209,12 @@ impl Node {
         validate_tree_name(tree)?;
         let tree = self.0.catalog.reopen(tree, &Trace::default()).await?;
         let (origin, revision) = (Some(Incarnation(tree.salt)), Some(tree.life().changes.revision()));
-        Ok(TreeIncarnation { incarnation: Incarnation(tree.id), origin, revision })
+        Ok(TreeIncarnation {
+            incarnation: Incarnation(tree.id),
+            origin,
+            revision,
+            predates_births: tree.is_old,
+        })
     }
 
     /// The one that a drop has to name, if the tree's descriptor is damaged.

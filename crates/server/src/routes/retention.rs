@@ -13,6 +13,7 @@ use super::call::Call;
 use super::openapi::TreeName;
 use super::refusal::Reply;
 use super::trees::Done;
+use super::trees::keep_records_with_their_tree;
 use crate::admission::{Permit, receive_question};
 use crate::tokens::Right;
 
@@ -48,6 +49,7 @@ pub async fn close(call: Call) -> Reply<Json<Done>> {
 )]
 pub async fn prune(call: Call, body: Body) -> Reply<Json<PruneStatus>> {
     let (node, seen) = (call.node(Right::Admin)?, parse_seen(call.query())?);
+    keep_records_with_their_tree(&call).await?;
     let (request, permit) = receive::<PruneRequest>(&call, body).await?;
     let (action, begin) =
         (format!("prune {}", json!(request)), node.begin_pruning(call.tree()?, seen, &request));
@@ -76,6 +78,7 @@ pub async fn pruning(call: Call) -> Reply<Json<Option<PruneStatus>>> {
 )]
 pub async fn set_policy(call: Call, body: Body) -> Reply<Json<Done>> {
     let (node, seen) = (call.node(Right::Admin)?, parse_seen(call.query())?);
+    keep_records_with_their_tree(&call).await?;
     let (policy, _permit) = receive::<Policy>(&call, body).await?;
     call.audited(&format!("retain {}", json!(policy)), node.set_policy(call.tree()?, seen, Some(&policy)))
         .await?;

@@ -5,7 +5,9 @@ use std::str::FromStr;
 
 use anyhow::{Result, bail, ensure};
 
+use super::apostrophes::Writer;
 use crate::import::Options;
+use crate::import::guesses::Guess;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Column {
@@ -90,6 +92,7 @@ pub struct Header {
     pub links: Links,
     /// The columns that are left out unasked. Whoever reads the rows checks them with [`RowNumbers`].
     pub row_numbers: Vec<usize>,
+    pub writer: Writer,
 }
 
 impl Header {
@@ -107,7 +110,7 @@ impl Header {
         let columns = keep(names, |column| Column::OF_EVENT.contains(&column), options)?;
         let unnamed = refuse_unknown(names, &columns, options)?;
         ensure!(unnamed.is_empty(), would_be_lost(&[names[unnamed[0]]]));
-        Ok(Header { columns, links: Links::Keys, row_numbers: Vec::new() })
+        Ok(Header { columns, links: Links::Keys, row_numbers: Vec::new(), writer: Writer::Other })
     }
 
     /// How many of the names are known, which tells a header from a title.
@@ -134,7 +137,16 @@ impl Header {
             (true, true) => Links::Ids,
             (true, false) => Links::Order,
         };
-        Ok(Header { columns, links, row_numbers })
+        // Of Rootline's formats, only CSV has a row for each event.
+        let writer = if is_export && !has(Events) { Writer::Unknown } else { Writer::Other };
+        Ok(Header { columns, links, row_numbers, writer })
+    }
+
+    /// Whether it has the columns of Rootline's CSV, in their order.
+    pub fn is_as_our_csv(&self, names: &[&str]) -> bool {
+        let ours = [Depth, Id, Key, Kind, Time, Body, BodyBase64];
+        let are_ours = |names: &[&str]| names.iter().zip(ours).all(|(name, ours)| is_same(name, ours.name()));
+        self.links != Links::Keys && names.windows(ours.len()).any(are_ours)
     }
 }
 
@@ -186,12 +198,20 @@ fn refuse_unknown(names: &[&str], columns: &[Option<Column>], options: &Options)
 pub struct RowNumbers(BTreeMap<String, u64>);
 
 impl RowNumbers {
-    pub fn check(&mut self, name: &str, cell: &str) -> Result<()> {
+    pub fn check(&mut self, name: &str, cell: &str, options: &Options) -> Result<()> {
         let number: Option<u64> = cell.trim().parse().ok();
         match (self.0.get_mut(name), number) {
             _ if cell.trim().is_empty() => {}
             (Some(last), Some(number)) if number == *last + 1 => *last = number,
-            (None, Some(first @ (0 | 1))) => _ = self.0.insert(name.into(), first),
+            (None, Some(first @ (0 | 1))) => {
+                self.0.insert(name.into(), first);
+                options.guesses.note(Guess::RowNumbers, || {
+                    format!(
+                        "the column {name:?} counts the rows, and was left out; say so with --columns skip={name:?}, or \
+                         if it has data, name it there and import into another tree"
+                    )
+                });
+            }
             _ => bail!(would_be_lost(&[name])),
         }
         Ok(())

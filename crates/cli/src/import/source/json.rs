@@ -235,7 +235,7 @@ impl Objects {
 
         let header = self.node.of(&fields, |names| Header::of_object(names, options))?;
         for (Text(name), value) in header.row_numbers.iter().map(|&index| &fields.0[index]) {
-            self.row_numbers.check(name, &cell(Column::Body, as_written(value), options)?)?;
+            self.row_numbers.check(name, &cell(Column::Body, as_written(value), options)?, options)?;
         }
         let own = values(&header, &fields)?;
         let mut node = with(Cells::default(), &own);
@@ -252,12 +252,12 @@ impl Objects {
             None => None,
         };
         let Some(events) = events.filter(|events| !events.is_empty()) else {
-            return rows.emit(&node, header.links, place);
+            return rows.emit(node, &header, place);
         };
         for event in &events {
             let of_event =
                 self.event.of(event, |names| Header::of_event(names, options)).context("events")?;
-            rows.emit(&with(node.for_event(&of_event)?, &values(&of_event, event)?), header.links, place)?;
+            rows.emit(with(node.for_event(&of_event)?, &values(&of_event, event)?), &header, place)?;
         }
         Ok(())
     }

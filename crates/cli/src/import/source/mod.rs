@@ -1,5 +1,6 @@
 //! Reads an edge list, whatever its format, as rows. The format is told from the bytes, not the name.
 
+mod apostrophes;
 mod compression;
 mod csv;
 mod header;

@@ -6,6 +6,7 @@ use base64::prelude::BASE64_STANDARD;
 use rootline_protocol::{Event, limits};
 use serde::{Deserialize, Serialize};
 
+use super::apostrophes::Evidence;
 use super::header::{Column, Header, Links};
 use crate::births::Name;
 use crate::import::forest::numbered;
@@ -13,6 +14,9 @@ use crate::import::sorter::Sorter;
 use crate::import::spill::Records;
 use crate::import::{Memory, Options, spelling};
 use crate::output::Threads;
+
+/// An export that is too large for the memory is refused without reading it to its end.
+const NODES_BETWEEN_CHECKS: u64 = 1 << 16;
 
 /// One row as written. A null or absent cell is empty.
 #[derive(Clone, Copy, Default)]
@@ -78,6 +82,8 @@ pub struct Row<'a> {
     /// Each part of an export that has a node has all of it.
     pub is_export: bool,
     pub birth: Option<Name>,
+    /// In its source.
+    pub depth: Option<u32>,
     #[serde(borrow)]
     key: RowKey<'a>,
     kind: &'a str,
@@ -117,6 +123,10 @@ pub struct Rows<'a> {
     number: u64,
     count: u64,
     has_export: bool,
+    exported_nodes: u64,
+    /// Of the last row of an export.
+    last_id: String,
+    apostrophes: Evidence,
     encoded: Vec<u8>,
     path: PathEnd,
     /// Some key is a number of JSON with an exponent, and so is not read as it is written.
@@ -128,6 +138,9 @@ pub struct SortedRows {
     pub count: u64,
     /// Some row is of an export.
     pub has_export: bool,
+    /// At least as many as it has.
+    pub exported_nodes: u64,
+    pub apostrophes: Evidence,
 }
 
 /// How far an exported path has come.
@@ -169,6 +182,9 @@ impl<'a> Rows<'a> {
             number: 0,
             count: 0,
             has_export: false,
+            exported_nodes: 0,
+            last_id: String::new(),
+            apostrophes: Evidence::default(),
             encoded: Vec::new(),
             path: PathEnd::default(),
             has_exponents: false,
@@ -176,10 +192,16 @@ impl<'a> Rows<'a> {
     }
 
     /// Checks the row and passes it on, unless it is blank.
-    pub fn emit(&mut self, cells: &Cells<'_>, links: Links, place: u64) -> Result<()> {
+    pub fn emit(&mut self, mut cells: Cells<'_>, header: &Header, place: u64) -> Result<()> {
         if cells.is_blank() {
             return Ok(());
         }
+        for column in [Column::Key, Column::ParentKey, Column::Kind, Column::Body] {
+            let text =
+                self.apostrophes.read(cells.get(column), header.writer, self.options.apostrophes, place);
+            cells.set(column, text);
+        }
+        let (cells, links) = (&cells, header.links);
         let (mut above, mut decoded) = ("", Vec::new());
         if links == Links::Order {
             let text = |column| cells.text(column, limits::KEY_BYTES);
@@ -188,6 +210,13 @@ impl<'a> Rows<'a> {
         let row = Row { place, ..Row::of(cells, links, above, self.options, &mut decoded)? };
         (self.number, self.count) = (self.number + 1, self.count + 1);
         self.has_export |= row.is_export;
+        if row.is_export && row.name != self.last_id {
+            row.name.clone_into(&mut self.last_id);
+            self.exported_nodes += 1;
+            if self.exported_nodes.is_multiple_of(NODES_BETWEEN_CHECKS) {
+                self.memory.check_nodes(self.exported_nodes, true)?;
+            }
+        }
         self.encoded.clear();
         self.sorter.push(&numbered(row.name, self.number), postcard::to_io(&row, &mut self.encoded)?)
     }
@@ -209,11 +238,19 @@ impl<'a> Rows<'a> {
     }
 
     pub fn finish(mut self) -> Result<SortedRows> {
-        let Rows { count, has_export, .. } = self;
-        self.sections.push(SortedRows { records: self.sorter.finish()?, count, has_export });
+        let Rows { count, has_export, exported_nodes, apostrophes, .. } = self;
+        self.sections.push(SortedRows {
+            records: self.sorter.finish()?,
+            count,
+            has_export,
+            exported_nodes,
+            apostrophes,
+        });
         Ok(SortedRows {
             count: self.sections.iter().map(|section| section.count).sum(),
             has_export: self.sections.iter().any(|section| section.has_export),
+            exported_nodes: self.sections.iter().map(|section| section.exported_nodes).sum(),
+            apostrophes: self.sections.iter().fold(Evidence::default(), |all, one| all.and(one.apostrophes)),
             records: self.sections.into_iter().map(|section| section.records).collect(),
         })
     }
@@ -276,12 +313,18 @@ impl<'a> Row<'a> {
                 .filter(|birth| !birth.is_empty())
                 .map(str::parse)
                 .transpose()?,
+            depth: utf8(cells.get(Column::Depth)).ok().and_then(whole_depth),
             key,
             kind,
             time,
             body,
         })
     }
+}
+
+/// A data frame may have made it a float.
+fn whole_depth(text: &str) -> Option<u32> {
+    text.trim().trim_end_matches(".0").parse().ok()
 }
 
 pub fn utf8(bytes: &[u8]) -> Result<&str> {

@@ -160,8 +160,8 @@ impl Lookup {
     /// The tree's node for each of these ids of a `source`, by which a later export names its nodes' parents.
     /// `None` for one that the records do not settle.
     pub async fn recorded(&self, source: TreeName, ids: &[NodeId]) -> Result<Vec<Option<NodeId>>> {
-        let records = Records::list(&self.client, &self.tree, self.origin).await?.read_all().await?;
-        let provenance = &Provenance::new(self.origin, &records);
+        let records = Records::list(&self.client, &self.tree, self.pinned.origin).await?.read_all().await?;
+        let provenance = &Provenance::new(self.pinned.origin, &records);
         let bearers = |id: NodeId| {
             let is_telling = |tree: TreeName| DRAWN_IDS.contains(&id) || (tree.is_real() && tree == source);
             let recorded =

@@ -1,8 +1,11 @@
 //! A node without a partner is new if its birth and those of the saved nodes are known.
 //!
 //! Files of 0.9.0 and of other programs have no births, and neither have the nodes that came from them. Such a node may
-//! be any that has the same parent, key and events. The two are surely different only if they have different ids in
+//! be any that has the same parent, key and events, and the top of a subtree may have any parent. The two are surely different only if they have different ids in
 //! one tree. Otherwise the plan is refused.
+//!
+//! Releases before 0.8.0 recorded no imports at all. So in a tree that may be so old, the birth of a root without a record
+//! is unknown too.
 
 use anyhow::Result;
 use futures::{StreamExt, stream};
@@ -19,13 +22,16 @@ use crate::exit::is_retryable;
 impl Comparison<'_> {
     /// `source` is the tree that the plan was read from, unless it is a file.
     pub async fn refuse_doubts(&mut self, source: Option<&str>) -> Result<()> {
-        let (plan, provenance) = (self.plan, self.provenance);
+        let (plan, provenance, is_old) = (self.plan, self.provenance, self.tree.pinned.predates_births);
         // Nodes below a new one are new too.
         let place = |position: u32| {
             let at = position as usize;
-            let is_decided = provenance.knows_all_births && plan.true_birth(at).is_some();
-            let parent = self.saved_parent(at).filter(|_| self.partners[at].is_none() && !is_decided)?;
-            (!plan.ids.is_empty()).then(|| self.contents[at].below(parent))
+            let parent = self.saved_parent(at).filter(|_| self.partners[at].is_none())?;
+            if provenance.knows_all_births && plan.true_birth(at).is_some() && !(is_old && parent.is_none()) {
+                return None;
+            }
+            let (content, is_top) = (self.contents[at], plan.tops.binary_search(&position).is_ok());
+            (!plan.ids.is_empty()).then(|| if is_top { content.whole } else { content.below(parent) })
         };
         let saved = self.tree.like(plan, place, self.progress).await?;
         // The nodes of one place and one tree of birth are all in the same doubt.
@@ -41,10 +47,11 @@ impl Comparison<'_> {
         }
         let (mut sources, mut asked) = (source.map(|tree| vec![tree.to_owned()]), FxHashSet::default());
         for node in saved.0.iter().filter(|node| !self.taken.contains(&node.id)) {
+            let own_places = [node.content.below(node.parent), node.content.whole];
             for &position in
-                places.get(&node.content.below(node.parent)).into_iter().flat_map(|all| all.values())
+                own_places.iter().filter_map(|place| places.get(place)).flat_map(|all| all.values())
             {
-                if self.are_two(position, node.id) {
+                if self.are_two(position, node) {
                     continue;
                 }
                 let trees = match &sources {
@@ -55,18 +62,24 @@ impl Comparison<'_> {
                 };
                 let found = self.other_names_of(trees, node, &mut asked).await?;
                 self.synonyms.extend(found.into_iter().map(|name| (plan.tree, name)));
-                if !self.are_two(position, node.id) {
-                    return self.refuse(position, node.id, Why::LooksAlike(self.lack_of(node.id)));
+                if !self.are_two(position, node) {
+                    return self.refuse(position, node.id, Why::LooksAlike(self.lack_of(node)));
                 }
             }
         }
         Ok(())
     }
 
-    fn lack_of(&self, saved: NodeId) -> Lack {
+    fn may_be_an_old_import(&self, node: &Saved) -> bool {
+        self.tree.pinned.predates_births && node.parent.is_none() && !self.provenance.has_record_of(node.id)
+    }
+
+    fn lack_of(&self, node: &Saved) -> Lack {
+        let saved = node.id;
         let has_id =
             || self.provenance.names_of(saved).any(|name| name.id != saved && DRAWN_IDS.contains(&name.id));
         match self.provenance.knows_birth_of(saved) {
+            _ if self.may_be_an_old_import(node) => Lack::Record,
             true => Lack::SourcesBirth,
             false if has_id() => Lack::SavedBirth,
             false => Lack::SavedId,
@@ -74,10 +87,12 @@ impl Comparison<'_> {
     }
 
     /// For nodes that no name has paired.
-    fn are_two(&self, position: usize, saved: NodeId) -> bool {
+    fn are_two(&self, position: usize, node: &Saved) -> bool {
+        let saved = node.id;
+        let knows_birth = self.provenance.knows_birth_of(saved) && !self.may_be_an_old_import(node);
         let have_one_tree =
             |ours: TreeName, theirs: TreeName| ours == theirs || self.synonyms.contains(&(ours, theirs));
-        (self.plan.true_birth(position).is_some() && self.provenance.knows_birth_of(saved))
+        (self.plan.true_birth(position).is_some() && knows_birth)
             || (self.provenance.names_of(saved))
                 .any(|theirs| self.plan.names(position).any(|ours| have_one_tree(ours.tree, theirs.tree)))
     }

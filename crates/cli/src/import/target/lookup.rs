@@ -8,6 +8,7 @@ use rootline_protocol::{Code, NodeId, Rows, limits};
 use tokio::task::block_in_place;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
+use crate::births::Pinned;
 use crate::import::Progress;
 use crate::import::sorter::Sorter;
 use crate::import::spill::{Cursor, DAMAGED};
@@ -21,7 +22,7 @@ pub struct Lookup {
     pub(super) client: Client,
     pub(super) tree: String,
     pub(super) nodes: u64,
-    pub(super) origin: Incarnation,
+    pub pinned: Pinned,
 }
 
 /// The tree's index is in this order. So a batch of neighbouring keys reads a slice of it, and all batches read it once.
@@ -90,22 +91,22 @@ fn range_of(hash: &KeyHash, ranges: usize) -> usize {
 impl Lookup {
     /// `None` if the tree is empty or absent.
     pub async fn open(client: &Client, tree: &str) -> Result<Option<Lookup>> {
-        match tokio::try_join!(client.origin(tree), client.describe_tree(tree)) {
+        match tokio::try_join!(Pinned::new(client, tree), client.describe_tree(tree)) {
             Err(error) if error.code == Code::UnknownTree => Ok(None),
             found => {
-                let (origin, description) = found?;
+                let (pinned, description) = found?;
                 Ok((description.nodes > 0).then(|| Lookup {
                     client: client.clone(),
                     tree: tree.into(),
                     nodes: description.nodes,
-                    origin,
+                    pinned,
                 }))
             }
         }
     }
 
     pub fn new_keys(&self) -> Keys {
-        Keys { origin: self.origin, sorter: Sorter::new(), count: 0 }
+        Keys { origin: self.pinned.origin, sorter: Sorter::new(), count: 0 }
     }
 
     /// Fails with `too_large` if the keys name far more nodes than they are, which might not fit in memory.
@@ -128,7 +129,7 @@ impl Lookup {
             }
             ensure_few(nodes.len(), most)?;
         }
-        Ok(Matches::new(self.origin, nodes))
+        Ok(Matches::new(self.pinned.origin, nodes))
     }
 
     /// A sink for each batch of these nodes. In the order of their ids, a batch lies in few blocks.

@@ -4,10 +4,12 @@
 //!
 //! 1. Read the last record. Wait until its stream is whole, or seal it if it stands still.
 //! 2. [Compare](comparison) the plan with the tree, to which no earlier turn can add now.
-//! 3. Write the next record. If another process has written it first, go to 1.
-//! 4. Send what is missing. If another process has sealed the stream, go to 1.
+//! 3. Open a stream, and then confirm that the tree and its records are those of 1 and 2.
+//! 4. Write the next record. If another process has written it first, go to 1.
+//! 5. Send what is missing. If another process has sealed the stream, go to 1.
 //!
-//! So no node is chosen from a view that lacks an earlier turn's nodes, wherever that turn was stopped.
+//! So no node is chosen from a view that lacks an earlier turn's nodes, wherever that turn was stopped. A drop, a restore
+//! or a failover shows in 3 if it came before the stream was opened, and otherwise ends that stream.
 
 mod born_here;
 mod by_key;
@@ -25,7 +27,6 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use rootline_client::Client;
-use rootline_protocol::identity::Incarnation;
 use rootline_protocol::{Code, NodeId};
 use tokio::time::{Instant, sleep};
 
@@ -35,7 +36,7 @@ pub use self::lookup::Lookup;
 use self::refusals::{Refusal, Why};
 use self::saved::count_saved;
 use super::{Options, Paths, Plan, Progress, SourceArgs};
-use crate::births::{DRAWN_IDS, Name, Provenance, Record, Records, TreeName};
+use crate::births::{DRAWN_IDS, Last, Name, Pinned, Provenance, Record, Records, TreeName};
 use crate::exit::has_code;
 use crate::output::note;
 
@@ -87,10 +88,10 @@ impl Added {
 }
 
 struct Turn<'a> {
-    origin: Incarnation,
-    /// Of the earlier turns, with the id of the last.
+    pinned: Pinned,
+    /// Of the earlier turns.
     records: Records<'a>,
-    last: Option<NodeId>,
+    last: Option<Last>,
     /// The tree, once those have ended.
     saved: Option<Lookup>,
 }
@@ -105,20 +106,27 @@ struct Found {
 }
 
 impl<'a> Target<'a> {
-    /// Creates the tree if need be.
-    pub async fn add(&self, source: Source<'_>) -> Result<Added> {
+    /// Creates the tree if need be, unless the plan was made by looking at it as `seen`.
+    pub async fn add(&self, source: Source<'_>, seen: Option<Pinned>) -> Result<Added> {
         let Target { client, tree, .. } = *self;
         let records_tree = Records::tree_of(tree)?;
-        client.create_tree(tree, None).await?;
-        let (origin, ()) = tokio::try_join!(client.origin(tree), client.create_tree(&records_tree, None))?;
-        let (mut turn, mut patience) = (self.await_turn(origin, FIRST_PATIENCE).await?, FIRST_PATIENCE);
+        let pinned = match seen {
+            Some(seen) => seen.confirm(client, []).await.map(|()| seen)?,
+            None => {
+                client.create_tree(tree, None).await?;
+                Pinned::new(client, tree).await?
+            }
+        };
+        client.create_tree(&records_tree, None).await?;
+        let (mut turn, mut patience) = (self.await_turn(&pinned, FIRST_PATIENCE).await?, FIRST_PATIENCE);
         loop {
             let lost = turn.records.count();
             match self.take_turn(source, turn).await {
                 Err(error) if has_code(&error, Code::Conflict) => {}
                 added => return added,
             }
-            turn = self.await_turn(origin, patience).await?;
+            pinned.confirm(client, []).await?;
+            turn = self.await_turn(&pinned, patience).await?;
             ensure!(
                 turn.records.count() > lost,
                 "the tree {records_tree} has lost records of earlier turns, as after a failover; run the same command again"
@@ -127,14 +135,14 @@ impl<'a> Target<'a> {
         }
     }
 
-    async fn await_turn(&self, origin: Incarnation, patience: Duration) -> Result<Turn<'a>> {
-        let records = Records::list(self.client, self.tree, origin).await?;
+    async fn await_turn(&self, pinned: &Pinned, patience: Duration) -> Result<Turn<'a>> {
+        let records = Records::list(self.client, self.tree, pinned.origin).await?;
         let last = records.last().await?;
-        if let Some((first_id, nodes)) = last.as_ref().and_then(|(_, record)| record.stream) {
+        if let Some((first_id, nodes)) = last.and_then(|last| last.stream) {
             self.settle(first_id, nodes as usize, patience).await?;
         }
         let saved = Lookup::open(self.client, self.tree).await?;
-        Ok(Turn { origin, records, last: last.map(|(id, _)| id), saved })
+        Ok(Turn { pinned: pinned.clone(), records, last, saved })
     }
 
     /// Returns once an earlier turn's stream can take no more nodes.
@@ -162,20 +170,15 @@ impl<'a> Target<'a> {
         let (plan, number) = (source.plan(), turn.records.count());
         let needs_records = turn.saved.is_some() && !plan.ids.is_empty();
         let records = if needs_records { turn.records.read_all().await? } else { Vec::new() };
-        let provenance = Provenance::new(turn.origin, &records);
+        let provenance = Provenance::new(turn.pinned.origin, &records);
         drop(records);
-        // Unless it writes a record, it must see that no later turn has been sending while it looked.
-        let check_turn = async || {
-            let taken = Code::Conflict.error("another process has taken this turn");
-            ensure!(Records::list(self.client, self.tree, turn.origin).await?.count() == number, taken);
-            Ok(())
-        };
         let found = match &turn.saved {
             Some(tree) => self.compare(tree, &turn.records, &provenance, source).await,
             None => Ok(Found { partners: vec![None; plan.nodes as usize], source: None, shared_key: None }),
         };
         if found.as_ref().is_err_and(|error| error.is::<Refusal>()) {
-            check_turn().await?;
+            turn.pinned.confirm(self.client, []).await?;
+            self.confirm_records(&turn).await?;
         }
         let is_of_a_tree = matches!(source, Source::Tree(_));
         let Found { partners, source, shared_key } = found?;
@@ -183,6 +186,11 @@ impl<'a> Target<'a> {
         let nodes = partners.iter().filter(|partner| partner.is_none()).count() as u32;
         // A closed tree opens no stream.
         let first_id = if nodes > 0 { self.client.open_stream(self.tree).await? } else { 0 };
+        turn.pinned.confirm(self.client, partners.iter().flatten().copied()).await?;
+        // An edge list that adds nothing writes no record, and relies on none.
+        if nodes > 0 || !plan.ids.is_empty() {
+            self.confirm_records(&turn).await?;
+        }
         let (mut new_ids, sent) = (first_id.., first_id..first_id + u64::from(nodes));
         let ids =
             Vec::from_iter(partners.into_iter().filter_map(|partner| partner.or_else(|| new_ids.next())));
@@ -196,13 +204,19 @@ impl<'a> Target<'a> {
             ..new_names(plan, source, &ids, &sent, &provenance)
         };
         if !record.is_empty() {
-            turn.records.write(&record, turn.last).await?;
-        } else if !plan.ids.is_empty() {
-            check_turn().await?;
+            turn.records.write(&record, turn.last.map(|last| last.id)).await?;
         }
         drop((record, provenance));
         let events = self.send(plan, &ids, sent).await?;
         Ok(Added { ids, nodes, events, shared_key })
+    }
+
+    /// Fails with a conflict unless the records are still those that the turn began with.
+    async fn confirm_records(&self, turn: &Turn<'_>) -> Result<()> {
+        let now = Records::list(self.client, self.tree, turn.pinned.origin).await?;
+        let are_same = now.count() == turn.records.count() && now.last().await? == turn.last;
+        ensure!(are_same, Code::Conflict.error("another process has taken this turn"));
+        Ok(())
     }
 
     async fn compare(

@@ -28,6 +28,8 @@ pub enum Lack {
     SavedBirth,
     /// The saved node has not even a recorded id, by which an export could give it its birth.
     SavedId,
+    /// The saved node has no record, in a tree that may be older than records.
+    Record,
 }
 
 #[derive(Debug)]
@@ -59,6 +61,9 @@ impl Refusal {
                     Lack::SavedBirth => {
                         "The saved one's birth is unknown: first import a new export of its source, or"
                     }
+                    Lack::Record => {
+                        "A release before 0.8.0 may have imported the saved one, and kept no record, so"
+                    }
                     Lack::SavedId => "The saved one came without a tree's id, as from an edge list, so",
                 };
                 format!(
@@ -72,7 +77,7 @@ impl Refusal {
 
     pub fn lost_records(tree: &str, records_tree: &str, nodes: u64) -> Refusal {
         Refusal(format!(
-            "a recovery has given up records of imports and copies, as `rootline status {records_tree}` shows. No record \
+            "a recovery or a pruning has given up records of imports and copies, as `rootline status {records_tree}` shows. No record \
              says where {nodes} of the nodes of {tree} came from, so they could be added twice. Use another target, or \
              restore {tree} from a backup from before the loss. If the source has none of those nodes, add --source unrelated"
         ))

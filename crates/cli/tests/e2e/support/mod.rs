@@ -12,7 +12,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 use tokio::time::{Instant, sleep};
 
-pub use gateway::failing_gateway;
+pub use gateway::{failing_gateway, pausing_gateway};
 #[cfg(feature = "sql")]
 pub use http::Reply;
 pub use http::{Http, chain, event, ids_of, node};
@@ -64,7 +64,9 @@ impl World {
     }
 
     pub fn program(&self) -> Program {
-        Program::new(self.cluster.url(), self.dir.path())
+        let mut program = Program::new(self.cluster.url(), self.dir.path());
+        program.cache = Some(self.dir.path().join("cluster/paths"));
+        program
     }
 
     pub fn write(&self, name: &str, content: impl AsRef<[u8]>) {

@@ -14,6 +14,8 @@ pub const PROGRAM: &str = env!("CARGO_BIN_EXE_rootline");
 pub struct Program {
     url: String,
     dir: PathBuf,
+    /// The folder of the cache of paths.
+    pub(super) cache: Option<PathBuf>,
 }
 
 pub struct Ended {
@@ -24,7 +26,7 @@ pub struct Ended {
 
 impl Program {
     pub fn new(url: &str, dir: &Path) -> Program {
-        Program { url: url.into(), dir: dir.into() }
+        Program { url: url.into(), dir: dir.into(), cache: None }
     }
 
     pub fn command(&self, args: &[&str]) -> Command {
@@ -34,6 +36,7 @@ impl Program {
             .current_dir(&self.dir)
             .env_clear()
             .env("ROOTLINE_URL", &self.url)
+            .envs(self.cache.iter().map(|folder| ("ROOTLINE_PATH_CACHE", folder)))
             .env("TMPDIR", &self.dir);
         command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true);
         command

@@ -21,13 +21,14 @@ use self::nulls::NullWords;
 use self::padding::Padding;
 use self::quoting::Dialect;
 pub use self::quoting::{ESCAPES, unescape};
+use super::apostrophes::Writer;
 use super::header::{Column, Header, Links, RowNumbers};
 use super::rows::{Cells, Rows, utf8};
 use super::{ROW_BYTES, unreadable};
 use crate::import::Options;
+use crate::import::guesses::Guess;
 use crate::import::options::Roots;
 use crate::import::spelling::whole_float;
-use crate::output::from_spreadsheet_text;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 
@@ -86,7 +87,13 @@ impl Table {
                 };
                 let names = Vec::from_iter(&record);
                 match Header::of_table(&names, options) {
-                    Ok(header) => {
+                    Ok(mut header) => {
+                        if header.is_as_our_csv(&names) {
+                            header.writer = Writer::OurCsv;
+                        } else if line.trim_ascii().starts_with(b"\"") {
+                            // As `rootline sql` marks an answer to which it has added an apostrophe.
+                            header.writer = Writer::Unknown;
+                        }
                         let is_as_exported = header.links != Links::Keys && line.starts_with(b"\"depth\",");
                         let padding = Padding::of(&names, &header);
                         let names = record.iter().map(String::from).collect();
@@ -142,10 +149,9 @@ impl Table {
                 )
         });
         self.check_length(record)?;
-        ensure!(
-            !(lines.stops_in_row() && self.may_be_cut(record)),
-            "the file ends inside this row, so it may be cut short; if the row is whole, add a line end"
-        );
+        if lines.stops_in_row() {
+            self.check_last_row(record, &quoted, line, rows.options)?;
+        }
         // Otherwise such a row is refused for its parent.
         if rows.options.roots == Some(Roots::Unlisted) {
             let names = record.iter().map(utf8).collect::<Result<Vec<_>>>()?;
@@ -154,7 +160,11 @@ impl Table {
             ensure!(!is_header, "this header differs from the first; give all parts the same columns");
         }
         for &index in &self.header.row_numbers {
-            self.row_numbers.check(&self.names[index], utf8(record.get(index).unwrap_or_default())?)?;
+            self.row_numbers.check(
+                &self.names[index],
+                utf8(record.get(index).unwrap_or_default())?,
+                rows.options,
+            )?;
         }
         let (mut cells, links) = (Cells::default(), self.header.links);
         cells.part = self.headers_seen;
@@ -175,7 +185,6 @@ impl Table {
                 }
                 if column == Column::Id {
                     self.ids.note(cell.trim());
-                    cell = from_spreadsheet_text(cell);
                 } else {
                     ensure!(
                         rows.options.null.is_some() || !self.dialect.may_mean_null(cell, is_quoted()),
@@ -183,28 +192,48 @@ impl Table {
                     );
                     self.keys.note(cell.trim());
                 }
-            } else {
-                if rows.options.null.is_none() {
-                    // An export leaves such text bare itself.
-                    let may_mean_null =
-                        || links == Links::Keys && self.dialect.may_mean_null(cell, is_quoted());
-                    self.null_words.note(column, cell, line, may_mean_null)?;
-                }
-                if links != Links::Keys {
-                    cell = from_spreadsheet_text(cell);
-                }
+            } else if rows.options.null.is_none() {
+                // An export leaves such text bare itself.
+                let may_mean_null = || links == Links::Keys && self.dialect.may_mean_null(cell, is_quoted());
+                self.null_words.note(column, cell, line, may_mean_null)?;
             }
             cells.set(column, cell.as_bytes());
         }
-        // An export writes an empty key as "". A program that quotes all text writes a missing one so, and quotes the birth.
+        // An export writes an empty key as "". A program that quotes all text writes a missing one so, and also quotes
+        // the cells that an export leaves bare.
         let place = |column| self.header.columns.iter().position(|&other| other == Some(column));
-        if let Some((key, birth)) = place(Column::Key).zip(place(Column::Birth)) {
-            cells.has_key = quoted.contains(&key) && record[key].is_empty() && !quoted.contains(&birth);
+        if let Some((key, bare)) = place(Column::Key).zip(place(Column::Birth).or(place(Column::BodyBase64)))
+        {
+            cells.has_key = quoted.contains(&key) && record[key].is_empty() && !quoted.contains(&bare);
         }
-        rows.emit(&cells, links, line)
+        rows.emit(cells, &self.header, line)
     }
 
-    /// For a row without a line end. Any row may have lost the end of its last cell, which nothing shows.
+    /// For a row without a line end. Only a closing quote or a birth shows that its last cell is whole.
+    fn check_last_row(
+        &self,
+        record: &ByteRecord,
+        quoted: &[usize],
+        line: u64,
+        options: &Options,
+    ) -> Result<()> {
+        let (columns, last) = (&self.header.columns, record.len() - 1);
+        let is_whole = last + 1 >= columns.len()
+            && (quoted.contains(&last) || columns.last() == Some(&Some(Column::Birth)));
+        // Rootline ends every line.
+        let is_ours = self.header.writer == Writer::OurCsv || columns.contains(&Some(Column::Birth));
+        ensure!(
+            !self.may_be_cut(record) && (is_whole || !is_ours),
+            "the file ends inside this row, so it may be cut short; if the row is whole, add a line end"
+        );
+        if !is_whole {
+            options.guesses.note(Guess::LastRowIsWhole, || {
+                format!("line {line} is the last and has no line end, so it may be cut short; it was read as it is")
+            });
+        }
+        Ok(())
+    }
+
     fn may_be_cut(&self, record: &ByteRecord) -> bool {
         let columns = &self.header.columns;
         let cell = |column| record.get(columns.iter().position(|&other| other == Some(column))?);

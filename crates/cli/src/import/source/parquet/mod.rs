@@ -54,7 +54,7 @@ pub fn read(file: File, progress: &ProgressBar, rows: &mut Rows<'_>) -> Result<(
             cells
                 .as_string::<i32>()
                 .iter()
-                .try_for_each(|cell| row_numbers.check(name, cell.unwrap_or_default()))?;
+                .try_for_each(|cell| row_numbers.check(name, cell.unwrap_or_default(), options))?;
         }
     }
     let mut uuids = Vec::new();
@@ -96,6 +96,9 @@ pub fn read(file: File, progress: &ProgressBar, rows: &mut Rows<'_>) -> Result<(
     let sections = sections::cut(builder.metadata(), if is_whole { 1 } else { rows.memory.threads().0 });
     // Without lists of events, a node's rows may go on in the next section, and so must their numbers.
     let has_lists = header.columns.contains(&Some(Column::Events));
+    if has_lists && header.links != Links::Keys {
+        rows.memory.check_nodes(all_rows, true)?;
+    }
     let numbered = |(index, section): (u64, Section)| {
         (if has_lists { index << 56 } else { section.rows_before }, section)
     };
@@ -128,7 +131,7 @@ fn emit_batch(
     for (&column, array) in header.columns.iter().flatten().zip(batch.columns()) {
         has_parent_list |= column == Column::ParentKey && array.data_type().is_nested();
         match column {
-            Column::Events => events = Some(Events::new(array, options).context("events")?),
+            Column::Events => events = Events::new(array, options).context("events")?,
             _ => own.push(Texts::new(column, array, uuids.contains(&column), options)?),
         }
     }
@@ -137,15 +140,15 @@ fn emit_batch(
         let mut emit = || {
             let mut node = with(Cells::default(), &own, index)?;
             node.has_parent_list = has_parent_list;
-            node.part = if events.is_some() { *row } else { 0 };
+            node.part = if header.columns.contains(&Some(Column::Events)) { *row } else { 0 };
             let Some(Events { list, header: of_event, fields }) =
                 events.as_ref().filter(|events| events.has_any(index))
             else {
-                return rows.emit(&node, header.links, *row);
+                return rows.emit(node, header, *row);
             };
             let mut events = list.value_offsets()[index] as usize..list.value_offsets()[index + 1] as usize;
             events.try_for_each(|event| {
-                rows.emit(&with(node.for_event(of_event)?, fields, event)?, header.links, *row)
+                rows.emit(with(node.for_event(of_event)?, fields, event)?, header, *row)
             })
         };
         emit().with_context(|| format!("row {row}"))?;
@@ -187,16 +190,23 @@ struct Events {
 }
 
 impl Events {
-    fn new(array: &ArrayRef, options: &Options) -> Result<Events> {
+    /// `None` if it has no event. Programs then guess its type, each in its own way.
+    fn new(array: &ArrayRef, options: &Options) -> Result<Option<Events>> {
+        if array.logical_null_count() == array.len() {
+            return Ok(None);
+        }
         let (DataType::List(item) | DataType::LargeList(item)) = array.data_type() else {
             bail!("it must be a list of structs");
         };
         let list: LargeListArray = cast(array, &DataType::LargeList(item.clone()))?.as_list().clone();
+        if list.values().is_empty() {
+            return Ok(None);
+        }
         let structs = list.values().as_struct_opt().context("it must be a list of structs")?;
         let header = Header::of_event(&names(structs.fields()), options)?;
         let known = header.columns.iter().zip(structs.columns());
         let fields = known.filter_map(|(column, array)| Some(Texts::new((*column)?, array, false, options)));
-        Ok(Events { fields: fields.collect::<Result<_>>()?, list, header })
+        Ok(Some(Events { fields: fields.collect::<Result<_>>()?, list, header }))
     }
 
     fn has_any(&self, row: usize) -> bool {
