@@ -257,6 +257,17 @@ def test_another_node_takes_the_steps_of_a_large_scan(tmp_path: Path) -> None:
             "SELECT depth FROM events WHERE body->>'n' = '3' ORDER BY depth DESC LIMIT 2": [
                 (depth,) for depth in depths["3"][:-3:-1]
             ],
+            "SELECT sum(depth * 2 - 1), avg(depth), count(id / 1) FROM events WHERE body ~ '\": 3,'": [
+                (
+                    2 * sum(depths["3"]) - len(depths["3"]),
+                    sum(depths["3"]) / len(depths["3"]),
+                    len(depths["3"]),
+                )
+            ],
+            "WITH RECURSIVE r AS (SELECT body->>'n' AS n FROM events UNION SELECT '0' FROM r) "
+            "SELECT n, (SELECT max(depth) FROM events WHERE body->>'n' = n) FROM r ORDER BY 1": [
+                (field, max(some)) for field, some in depths.items()
+            ],
             "SELECT max(n) FROM (SELECT count(*) OVER path AS n FROM events WHERE body->>'n' = '3')": [
                 (len(depths["3"]),)
             ],

@@ -1,7 +1,7 @@
 //! `text->key` gives a member of a JSON object or array as JSON. `text->>key` gives it as text: a string loses its
 //! quotes, and `null` is null. Both give null if there is no such member, or if the whole text is not JSON.
 //!
-//! Members are passed over as `RawValue`, which takes all that JSON's grammar allows, at any depth.
+//! Other members are passed over without being decoded, so they may be anything that JSON's grammar allows.
 
 use std::borrow::Cow;
 use std::fmt;
@@ -15,7 +15,7 @@ use datafusion::logical_expr::{
     ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
 use datafusion::sql::sqlparser::ast::BinaryOperator;
-use serde::de::{Deserializer as _, MapAccess, Visitor};
+use serde::de::{Deserializer as _, IgnoredAny, MapAccess, Visitor};
 use serde_json::Deserializer;
 use serde_json::value::RawValue;
 
@@ -99,7 +99,7 @@ fn element(text: &str, index: i64) -> Option<&str> {
 
 /// The text of a JSON string. Half of a surrogate pair is no character, and becomes U+FFFD.
 fn unquoted(json: &str) -> Option<Cow<'_, str>> {
-    if !json.contains('\\') {
+    if json.bytes().all(|byte| byte != b'\\') {
         return Some(json[1..json.len() - 1].into());
     }
     // As bytes, such a half is 0xED and two more.
@@ -123,9 +123,11 @@ impl<'de> Visitor<'de> for FieldNamed<'_> {
 
     fn visit_map<A: MapAccess<'de>>(self, mut fields: A) -> Result<Self::Value, A::Error> {
         let mut found = None;
-        while let Some((name, value)) = fields.next_entry::<&RawValue, &RawValue>()? {
+        while let Some(name) = fields.next_key::<&RawValue>()? {
             if unquoted(name.get()).is_some_and(|name| name == self.0) {
-                found = Some(value.get());
+                found = Some(fields.next_value::<&RawValue>()?.get());
+            } else {
+                fields.next_value::<IgnoredAny>()?;
             }
         }
         Ok(found)

@@ -116,6 +116,12 @@ fn tokens(text: &str) -> Result<Vec<TokenWithSpan>, Error> {
             Some(Place { line: error.location.line, column: error.location.column }),
         )
     })?;
+    // The parser would read `1_000` as `1 AS _000`.
+    if let Some(pair) = tokens.windows(2).find(|pair| {
+        matches!((&pair[0].token, &pair[1].token), (Token::Number(..), Token::Word(word)) if word.value.starts_with('_'))
+    }) {
+        return Err(Error::invalid("there is no _ in a number. Leave it out", Place::of(pair[0].span)));
+    }
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
     let (mut words, mut brackets) = (0, 0);
     for TokenWithSpan { token, span } in &mut tokens {

@@ -167,7 +167,7 @@ class Draw(Expressions):
 
     def special(self) -> tuple[str, Scope]:
         """Tables of shapes that the rest does not draw."""
-        (source, scope), form = self.table("events"), self.dice.randrange(8)
+        (source, scope), form = self.table("events"), self.dice.randrange(10)
         where = self.where(scope, [], 0)
         if form == 0:
             rows = ", ".join(f"({self.constant('i')}, {self.constant('s')})" for _ in range(3))
@@ -205,6 +205,11 @@ class Draw(Expressions):
         if form == 6:
             changes = "«EXCEPT (committed, bytes, body)¦EXCLUDE (body)» REPLACE (depth + 1 AS depth)"
             return f"SELECT * {changes} FROM {source}{where}", EVENTS[:-1]
+        if form < 9:
+            # Without an order, only the number of rows is certain.
+            rows = f"SELECT * FROM ({self.select(self.pick(0, 1), None, [])[0]}){self.limit()}"
+            rows = self.pick(rows, f"SELECT 1 FROM ({rows}){self.limit()}", f"({rows}) UNION ALL ({rows})")
+            return f"SELECT count(*) AS depth FROM ({rows})", [("depth", "i")]
         return self.merged()
 
     def merged(self) -> tuple[str, Scope]:

@@ -96,6 +96,7 @@ SELECT id FROM nodes n ORDER BY (SELECT count(*) FROM events e WHERE e.id = n.id
 SELECT id, rank() OVER (ORDER BY (SELECT count(*) FROM events e WHERE e.id = n.id)) FROM nodes n
 SELECT n.id, e.seq FROM nodes n LEFT JOIN events e ON e.id = n.id AND e.seq = (SELECT max(seq) FROM events l WHERE l.id = n.id)
 SELECT n.id, e.seq FROM nodes n LEFT JOIN LATERAL (SELECT seq FROM events WHERE id = n.id ORDER BY seq DESC LIMIT 2) e ON true
+SELECT DISTINCT ON (kind) kind, (SELECT count(*) FROM nodes c WHERE c.parent = e.id) FROM events e ORDER BY kind, id, seq;
 SELECT id, d FROM nodes, LATERAL (SELECT depth * 2 AS d)
 SELECT id, word FROM events, unnest(«string_to_array¦string_split»(kind, 'a')) AS w (word)
 SELECT kind, (SELECT count(*) FROM events WHERE time > t.mean) FROM (SELECT kind, avg(time / 3.0) AS mean FROM events GROUP BY kind) t
@@ -121,6 +122,10 @@ SELECT coalesce(parent, 0), coalesce(parent, -1), greatest(id, depth), CASE WHEN
 SELECT id FROM nodes UNION SELECT -1
 SELECT id = ANY([ID, 1]), 2 = ANY([time, 1]), 2 = ANY(array_append([time], 1)) FROM events
 SELECT count(DISTINCT round((depth % 2 * 2 - 1) / 100«.0¦::double»)) FROM nodes
+SELECT sum(x) OVER w, avg(x) OVER w, stddev(x) OVER w, var_pop(x) FILTER (WHERE seq = 0) OVER w FROM (SELECT *, CASE WHEN depth = 2 THEN 1e30 ELSE time END AS x FROM events) WINDOW w AS (ORDER BY depth, id, seq ROWS 2 PRECEDING)
+SELECT avg(time) OVER (ORDER BY id, seq ROWS BETWEEN 3 PRECEDING AND 2 PRECEDING), avg(time) OVER (PARTITION BY kind ORDER BY depth RANGE BETWEEN 2 FOLLOWING AND 3 FOLLOWING), stddev_pop(time) OVER (ORDER BY id, seq ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) FROM events
+WITH t AS (SELECT id«¦::hugeint» - parent AS x FROM nodes UNION ALL SELECT id - id FROM nodes) SELECT x + x FROM t
+SELECT depth::int + 1, count(*) FROM nodes GROUP BY CAST(depth AS integer)
 SELECT 7 / 2, -7 / 2, 7 % -2, -7 % 2, 7 / 2.0«¦::double», 1 + 2 || 'x'
 SELECT 1::int2 + 1::int4 + 1::int8, 1::float4, 1::float8, true::bool, 'a'::«string¦text», 'a'::char, 1::«tinyint unsigned¦utinyint», 1::«smallint unsigned¦usmallint», 1::«int unsigned¦uinteger», 1::«integer unsigned¦uinteger», TIMESTAMP '2020-01-01' + '1 day'::interval
 

@@ -108,12 +108,11 @@ impl Binder<'_> {
                     None => all(tests)?,
                 }
             }
-            Expr::Cast { kind, expr: value, data_type, format: None } => {
+            Expr::Cast { kind: _, expr: value, data_type, format: None } => {
                 check_type(data_type).map_err(|what| refuse(value.span(), what))?;
                 all(vec![value])?;
                 literals::make_exact(value);
-                let tag = format!("{kind:?} {data_type}").replace("DoubleColon", "Cast");
-                *expr = written(take(expr), tag);
+                *expr = written(take(expr), "");
             }
             Expr::Tuple(parts) => {
                 all(parts.iter_mut().collect())?;

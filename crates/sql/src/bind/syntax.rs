@@ -79,7 +79,7 @@ pub fn call(function: &str, args: Vec<Expr>) -> Expr {
 }
 
 /// DataFusion names an expression without its casts, parentheses and subqueries, and would take `sum(x)` and
-/// `sum(x::double)` for one column. This puts `tag` into the name.
+/// `sum(x::double)` for one column. This puts a cast's type, or else `tag`, into the name.
 pub fn written(expr: Expr, tag: impl Display) -> Expr {
     call(WRITTEN, vec![expr, text(tag)])
 }

@@ -4,6 +4,7 @@
 //! the test against DuckDB has queries for each.
 
 mod constants;
+mod frames;
 mod function;
 mod guards;
 mod numbers;
@@ -37,6 +38,7 @@ use datafusion::optimizer::replace_distinct_aggregate::ReplaceDistinctWithAggreg
 use datafusion::physical_optimizer::ensure_coop::EnsureCooperative;
 use datafusion::physical_optimizer::ensure_requirements::EnsureRequirements;
 use datafusion::physical_optimizer::join_selection::JoinSelection;
+use datafusion::physical_optimizer::limit_pushdown::LimitPushdown;
 use datafusion::physical_optimizer::output_requirements::OutputRequirements;
 use datafusion::prelude::SessionConfig;
 
@@ -49,9 +51,9 @@ use crate::window;
 pub fn analyze(plan: LogicalPlan, bound: &mut Bound, options: &ConfigOptions) -> Result<LogicalPlan> {
     let coerce = |plan| TypeCoercion::new().analyze(plan, options);
     let plan = ResolveGroupingFunction::new().analyze(guards::group_once(plan)?, options)?;
-    let plan = coerce(written::unwrap(plan)?)?;
+    let plan = coerce(numbers::sign_differences(coerce(written::unwrap(plan)?)?)?)?;
     let plan = window::replace_marked(plan, &bound.windows.calls)?;
-    let plan = numbers::check_arithmetic(plan)?;
+    let plan = frames::add_without_subtracting(numbers::check_arithmetic(plan)?)?;
     let plan = sets::count_copies(plan, &mut bound.names)?;
     let plan = coerce(subqueries::into_joins(coerce(plan)?, bound)?)?;
     sets::remember_rows(numbers::check_casts(plan)?)
@@ -99,6 +101,7 @@ pub fn session(mut config: SessionConfig) -> SessionStateBuilder {
             Arc::new(orders::ForgetOrders),
             Arc::new(EnsureRequirements::new()),
             Arc::new(OutputRequirements::new_remove_mode()),
+            Arc::new(LimitPushdown::new()),
             Arc::new(EnsureCooperative::new()),
         ])
 }

@@ -11,7 +11,7 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
-    BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, Volatility, binary_expr, cast, lit,
+    BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, Volatility, cast, lit,
 };
 
 use super::written::is_written;
@@ -24,6 +24,18 @@ const EXACT_IN_A_FLOAT: u64 = 1 << f64::MANTISSA_DIGITS;
 const WIDE: DataType = DataType::Decimal128(20, 0);
 const WIDEST: DataType = DataType::Decimal128(38, 0);
 const TOO_LARGE: &str = "is too large for its type. Cast its values to decimal(38, 0) or double";
+
+/// A parent's id may be the greater one. This changes types, so DataFusion must settle them again.
+pub fn sign_differences(plan: LogicalPlan) -> Result<LogicalPlan> {
+    rewrite_plan(plan, |expr, schema| match &expr {
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Minus, right })
+            if expr.get_type(schema)? == DataType::UInt64 =>
+        {
+            Ok(Transformed::yes(cast(*left.clone(), WIDE) - cast(*right.clone(), WIDE)))
+        }
+        _ => Ok(Transformed::no(expr)),
+    })
+}
 
 pub fn check_arithmetic(plan: LogicalPlan) -> Result<LogicalPlan> {
     rewrite_plan(plan, arithmetic)?.transform_up_with_subqueries(sums).data()
@@ -75,10 +87,6 @@ fn arithmetic(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     };
     let (of, args) = (expr.get_type(schema)?, vec![left.clone(), right.clone()]);
     Ok(Transformed::yes(match op {
-        // A parent's id may be the greater one.
-        Minus if of == DataType::UInt64 => {
-            binary_expr(cast(left.clone(), WIDE), op, cast(right.clone(), WIDE))
-        }
         Plus if of.is_integer() => checked(op, of, args, |a, b| numeric::add(a, b)),
         Minus if of.is_integer() => checked(op, of, args, |a, b| numeric::sub(a, b)),
         Multiply if of.is_integer() => checked(op, of, args, |a, b| numeric::mul(a, b)),

@@ -46,7 +46,12 @@ impl ScalarUDFImpl for Written {
     }
 
     fn schema_name(&self, args: &[Expr]) -> Result<String> {
-        Ok(format!("({}){}", args[0].schema_name(), hidden(&args[1])))
+        let tag = match &args[0] {
+            Expr::Cast(cast) => format!("as {}", cast.field.data_type()),
+            Expr::TryCast(cast) => format!("perhaps as {}", cast.field.data_type()),
+            _ => args[1].to_string(),
+        };
+        Ok(format!("({}){}", args[0].schema_name(), hidden(tag)))
     }
 
     fn signature(&self) -> &Signature {

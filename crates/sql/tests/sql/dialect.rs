@@ -27,6 +27,7 @@ async fn a_clause_is_refused_at_its_place_and_never_ignored() {
         ("SELECT sum(time) IGNORE NULLS OVER () FROM events", "8: there is no IGNORE NULLS"),
         ("SELECT depth ^ 2 FROM nodes", "8: there is no ^, which has two meanings. Use power"),
         ("SELECT key::varchar(2) FROM nodes", "8: there is no type VARCHAR(2). Use text"),
+        ("SELECT 1_000", "8: there is no _ in a number"),
         ("SELECT array_sum([1])", "8: Invalid function 'array_sum'"),
         ("SELECT 1 FROM nodes n WHERE EXISTS (SELECT id FROM nodes a, nodes b)", "44: Ambiguous name id"),
         (

@@ -26,13 +26,13 @@ use datafusion::logical_expr::expr::{SetQuantifier, in_subquery_tuple_values};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
-    Aggregate, Expr, ExprSchemable, Filter, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Operator,
-    Volatility, binary_expr, cast, ident, lit, not, scalar_subquery, when,
+    Aggregate, Distinct, Expr, ExprSchemable, Filter, Join, JoinType, LogicalPlan, LogicalPlanBuilder,
+    Operator, Volatility, binary_expr, cast, ident, lit, not, scalar_subquery, when,
 };
 
 use self::join::Outer;
 use self::untie::{as_outer, outer_columns, substitute, ties};
-use super::{columns, function, keeping_name, project, rewrite_plan};
+use super::{columns, function, keeping_name, project, rewrite_node, rewrite_plan};
 use crate::Error;
 use crate::bind::Bound;
 
@@ -114,6 +114,12 @@ impl Joiner<'_> {
         match plan {
             LogicalPlan::Join(join) => self.join_node(join, has_subquery),
             LogicalPlan::Filter(filter) if has_subquery => self.filter(filter.input, filter.predicate),
+            // `with_new_exprs` would not take its order.
+            LogicalPlan::Distinct(Distinct::On(ref it)) if has_subquery => {
+                let mut outer = Outer::new(LogicalPlan::clone(&it.input));
+                let plan = rewrite_node(plan, |expr, _| self.value(expr, &mut outer))?.data;
+                plan.map_children(|_| Ok(Transformed::yes(outer.plan.clone())))?.data.recompute_schema()
+            }
             plan if has_subquery => {
                 let [input] = plan.inputs()[..] else {
                     return Err(
