@@ -118,10 +118,19 @@ impl Bodies {
         .await
     }
 
+    /// A command that a client sent to another node. It may wait here for as long as if it had come directly, so it costs as much.
+    pub async fn receive_forwarded(&self, body: Body) -> Result<(Bytes, Permit)> {
+        self.receive_from_peer(body, with_overhead).await
+    }
+
     /// Small calls, such as lookups of parents, are never refused.
     pub async fn receive_peer_call(&self, body: Body) -> Result<(Bytes, Permit)> {
+        self.receive_from_peer(body, |size| if size > SMALL_BYTES { size } else { 0 }).await
+    }
+
+    async fn receive_from_peer(&self, body: Body, cost: fn(usize) -> usize) -> Result<(Bytes, Permit)> {
         let mut permit = self.pool.empty_permit(PEERS);
-        let charge = |size| if size > SMALL_BYTES { permit.resize(size as u64) } else { Ok(()) };
+        let charge = |size| permit.resize(cost(size) as u64);
         Ok((Arrival::new(body, PEER_CALL_BYTES, "send smaller batches").collect(charge).await?, permit))
     }
 }

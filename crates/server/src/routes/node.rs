@@ -53,10 +53,14 @@ pub async fn cluster_status(call: Call) -> Reply<Json<ClusterStatus>> {
 pub async fn answer_peer(call: Call, body: Body) -> Reply<Body> {
     let node = call.node(Right::Cluster)?.clone();
     let (sender, since) = forwarded::sender(call.query());
-    let (request, permit) = call.app.bodies.receive_peer_call(body).await?;
+    let is_forwarded = !call.query().is_empty();
+    let (request, permit) = match is_forwarded {
+        true => call.app.bodies.receive_forwarded(body).await?,
+        false => call.app.bodies.receive_peer_call(body).await?,
+    };
     let bytes = request.len();
     // The reply's head tells the sender of a batch that it has arrived. Senders that say nothing of it do not look.
-    let begins_at_once = bytes >= LARGE_FORWARD_BYTES && !call.query().is_empty();
+    let begins_at_once = bytes >= LARGE_FORWARD_BYTES && is_forwarded;
     let answer = async move {
         let _held = permit;
         let turn = async {

@@ -46,6 +46,10 @@ use crate::reread::Live;
 const BACKLOG: u32 = 65_535;
 /// Caps a request's head, and what a connection keeps after a large body. A thousand ids in a URL fit.
 const BUFFER_BYTES: usize = 32 << 10;
+/// The start of a head takes no more than its parked connection, up to this size.
+const SHORT_HEAD_BYTES: usize = 2 << 10;
+/// Longer ones may take one part in so many of the memory for bodies.
+const HEADS_SHARE: u64 = 4;
 /// What a socket takes beyond what is on its way. The kernel would take megabytes, and send them out of turn.
 #[cfg(target_os = "linux")]
 const UNSENT_BYTES: u32 = 256 << 10;
@@ -118,6 +122,8 @@ pub struct Connections {
     all: Mutex<HashMap<u64, Arc<Activity>>>,
     /// Places for those that keep their buffers between requests.
     unparked: Semaphore,
+    /// Bytes for the long heads that parked ones have begun.
+    heads: Semaphore,
     open: Gauge,
     evicted: Counter,
 }
@@ -141,7 +147,8 @@ impl Connections {
         registry.register("http_connections", "Open connections from clients and nodes", open.clone());
         registry.register("http_connections_evicted", "Connections closed to make room", evicted.clone());
         let unparked = Semaphore::new(limits.unparked_connections);
-        Arc::new(Connections { tls, limits, unparked, started: Instant::now(), all, open, evicted })
+        let heads = Semaphore::new((limits.body_bytes / HEADS_SHARE) as usize);
+        Arc::new(Connections { tls, limits, unparked, heads, started: Instant::now(), all, open, evicted })
     }
 
     /// Serves until `stop`, and then until the requests in flight have their replies.
@@ -244,11 +251,20 @@ impl Connections {
         loop {
             // On a busy machine, a first request may have waited for this task for longer than the least life.
             let serves_what_came = std::mem::take(&mut is_first) || !activity.close.is_cancelled();
+            let begun = if has_more || socket.unread.len() <= SHORT_HEAD_BYTES {
+                0
+            } else {
+                socket.unread.capacity()
+            };
+            // Nothing of its request has been done, so its client can send it again.
+            let Ok(room) = self.heads.try_acquire_many(begun as u32) else { return Ok(()) };
+            let patience = if begun == 0 { IDLE_TIMEOUT } else { self.limits.patience };
             let more = tokio::select! {
                 biased;
-                more = timeout(IDLE_TIMEOUT, socket.wait_for_more(has_more)), if serves_what_came => more.ok(),
+                more = timeout(patience, socket.wait_for_more(has_more)), if serves_what_came => more.ok(),
                 () = activity.close.cancelled() => None,
             };
+            drop(room);
             if !more.unwrap_or(Ok(false))? {
                 return Ok(timeout(self.limits.patience, socket.shutdown()).await??);
             }

@@ -74,6 +74,15 @@ async fn a_greedy_writer_starves_neither_other_writers_nor_other_nodes() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn small_forwarded_appends_are_counted_before_they_are_read() {
+    let rig = Rig::with_tree(|limits| limits.body_bytes = 4 * LEAST_CHARGE as u64).await;
+    let head = "POST /v1/peer?sender=1-1-5000 HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1000\r\n\r\n";
+    let _unread = join_all((0..4).map(|_| rig.raw(head))).await;
+    rig.wait_for(APPENDS_HELD, 4 * LEAST_CHARGE).await;
+    assert_eq!(read_reply(&mut rig.raw(head).await).await.0, 429);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn batches_that_came_early_do_not_keep_out_the_one_that_they_wait_for() {
     // The engine has room for two of these batches at a time.
     let settings = Settings { gap_wait: Duration::from_secs(600), ..Settings::for_memory(64 * MIB as u64) };

@@ -123,6 +123,21 @@ async fn a_parked_connection_loses_no_byte_wherever_its_client_pauses() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_long_head_that_stalls_is_cut_at_once_if_it_has_no_room_and_otherwise_soon() {
+    let long = format!("GET /healthz HTTP/1.1\r\nHost: localhost\r\nCookie: {}", "c".repeat(20_000));
+    for (body_bytes, patience) in [(10_000, 2 * GIVE_UP), (MIB as u64, PATIENCE)] {
+        let rig = Rig::with_tree(|limits| {
+            (limits.unparked_connections, limits.body_bytes, limits.patience) = (0, body_bytes, patience);
+        })
+        .await;
+        let mut short = rig.raw(&HEALTH[..20]).await;
+        assert!(read_until_closed(&mut rig.raw(&long).await).await.is_empty());
+        short.write_all(&HEALTH.as_bytes()[20..]).await.unwrap();
+        assert_eq!(read_reply(&mut short).await.0, 200);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn uploads_and_idle_connections_together_leave_room_for_healthz() {
     let rig = Rig::with_tree(|limits| limits.connections = 64).await.without_kept_connections();
     let mut held = Vec::new();
