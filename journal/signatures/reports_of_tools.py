@@ -1,4 +1,4 @@
-"""Crashes programs under real tools, and writes their reports: `reports_of_tools.py OUT.jsonl [TOOL...]`.
+"""Crashes programs under real tools, and writes their reports: `reports_of_tools.py OUT.jsonl [START OF A TOOL...]`.
 
 A key is `TOOL:BUG/CALLER-SEED`. Each bug is reached by two callers, in two threads, with random values and addresses.
 Bugs come in twins, which differ only in their function or their line. The protocol's example `signatures` judges the file.
@@ -285,6 +285,90 @@ for name, build, command in [
         range(6),
     )
 
+# These were first run once the steps were written.
+for tool, build, command, bugs in [
+    ("gcc-asan-optimised", "g++ -g -O2 -fsanitize=address", f"{ASAN} ./sim", [0, 1, 2, 3, 4, 5, 6, 7, 10, 11, 20, 21]),
+    ("gdb-optimised", "g++ -g -O2", f"{GDB} -ex bt ./sim", SIGNALS),
+    ("gdb-static", "g++ -g -static", f"{GDB} -ex bt ./sim", SIGNALS),
+    ("gdb-core", "g++ -g", f"{GDB} -ex 'gcore c' ./sim >/dev/null 2>&1; gdb -q -batch -ex 'thread apply all bt' sim c", SIGNALS),
+    ("ubsan", "clang++ -g -fsanitize=undefined", "UBSAN_OPTIONS=print_stacktrace=1:handle_abort=1 ./sim", SIGNALS),
+    ("lsan", "g++ -g -fsanitize=leak", "LSAN_OPTIONS=fast_unwind_on_malloc=0 ./sim", [18, 19]),
+    ("asan-colours", "clang++ -g -fsanitize=address", f"{ASAN}:color=always:symbolize=0 ./sim", [*SIGNALS, *MEMORY]),
+    ("drd", "g++ -g", "valgrind --tool=drd ./sim", [24, 25]),
+    ("valgrind-xml", "g++ -g", "valgrind --xml=yes --xml-fd=2 ./sim", [0, 1, 12, 13]),
+    ("valgrind-times", "g++ -g", "valgrind -q --time-stamp=yes ./sim", [0, 1, 12, 13, 14, 15]),
+    ("valgrind-paths", "g++ -g", "valgrind -q --fullpath-after= ./sim", [0, 1, 12, 13, 14, 15]),
+]:  # fmt: skip
+    TOOLS[f"later-{tool}"] = ("sim.cc", NATIVE, f"{build} -w sim.cc -o sim", command, bugs)
+PYTHON = SCRIPTS["python"][3]
+TESTED = PYTHON.replace("on_timer() if", "def test_it(): on_timer() if")
+GO_TEST = (
+    SCRIPTS["go"][3].replace('"time"', '"time"; "testing"').replace("func main()", "func TestIt(*testing.T)")
+)
+LATER = {
+    **{
+        f"pytest-{style}": ("sim.py", "", f"{sys.executable} -m pytest --color=yes --tb={style} sim.py", TESTED)
+        for style in ("auto", "short", "line", "native")
+    },
+    "go-test": ("sim_test.go", "", "go test -count=1 sim_test.go", GO_TEST),
+    "go-test-json": ("sim_test.go", "", "go test -count=1 -json sim_test.go", GO_TEST),
+    "tcl": ("sim.tcl", "", "tclsh sim.tcl", """proc apply_entry {} { error "lost" }
+proc load_snapshot {} { error "lost" }
+proc two_lines {} {
+  if {$::env(BUG) == 2} { error "lost" }
+  if {$::env(BUG) == 3} { error "lost" } }
+proc parse_key {} { expr {1 / 0} }
+proc parse_value {} { expr {1 / 0} }
+[lindex {apply_entry load_snapshot two_lines two_lines parse_key parse_value} $::env(BUG)]
+"""),
+    "ocaml": ("sim.ml", "ocamlc -g sim.ml -o sim", "OCAMLRUNPARAM=b ./sim", """let get name = int_of_string (Sys.getenv name)
+let apply_entry () = 1 + failwith "lost"
+let load_snapshot () = 1 + failwith "lost"
+let two_lines () =
+  if get "BUG" = 2 then 1 + failwith "lost"
+  else 1 + failwith "lost"
+let parse_key () = 1 + List.hd []
+let parse_value () = 1 + List.hd []
+let run = [| apply_entry; load_snapshot; two_lines; two_lines; parse_key; parse_value |].(get "BUG")
+let on_timer () = 1 + run ()
+let on_message () = 1 + run ()
+let () = print_int (if get "SEED" mod 2 = 0 then on_timer () else on_message ())
+"""),
+    "gtest": ("sim.cc", "g++ -g sim.cc -o sim -lgtest -lgtest_main", "./sim", """#include <gtest/gtest.h>
+int bug = atoi(getenv("BUG")), seed = atoi(getenv("SEED"));
+TEST(Log, Wraps) {
+  if (bug == 0) EXPECT_EQ(seed, 0);
+  if (bug == 1) EXPECT_EQ(seed, 0);
+  if (bug == 2) ASSERT_TRUE(seed < 0);
+  if (bug == 3) ASSERT_TRUE(seed < 0);
+  if (bug == 4) throw std::runtime_error("lost write");
+  if (bug == 5) throw std::runtime_error("torn page"); }
+"""),
+    "catch": ("sim.cc", "g++ sim.cc -o sim", "./sim", """#define CATCH_CONFIG_MAIN
+#include <catch2/catch.hpp>
+int bug = atoi(getenv("BUG")), seed = atoi(getenv("SEED"));
+TEST_CASE("wraps") {
+  if (bug == 0) CHECK(seed == 0);
+  if (bug == 1) CHECK(seed == 0);
+  if (bug == 2) REQUIRE(seed < 0);
+  if (bug == 3) REQUIRE(seed < 0);
+  if (bug == 4) throw std::runtime_error("lost write");
+  if (bug == 5) throw std::runtime_error("torn page"); }
+"""),
+    "bash": ("sim.sh", "", "bash sim.sh", """die() { echo "failed"; for n in 0 1 2; do caller $n; done; exit 1; }
+apply_entry() { die; }
+load_snapshot() { die; }
+two_lines() {
+  [ $BUG = 2 ] && die
+  [ $BUG = 3 ] && die; }
+parse_key() { ls /none$SEED || die; }
+parse_value() { ls /none$SEED || die; }
+bugs=(apply_entry load_snapshot two_lines two_lines parse_key parse_value); ${bugs[$BUG]}
+"""),
+}  # fmt: skip
+for tool, (file, build, command, source) in LATER.items():
+    TOOLS[f"later-{tool}"] = (file, source, build, command, range(6))
+
 
 def reports(tool):
     file, source, build, command, bugs = TOOLS[tool]
@@ -301,7 +385,7 @@ def reports(tool):
         return [
             {
                 "key": f"{tool}:{bug}/{seed % 2}-{seed}",
-                "body": shell(f"BUG={bug} SEED={seed} {command}").stdout.decode(errors="replace"),
+                "body": shell(f"export BUG={bug} SEED={seed}; {command}").stdout.decode(errors="replace"),
             }
             for bug in bugs
             for seed in (1, 2, 33, 144, 605, 1006)
@@ -309,6 +393,6 @@ def reports(tool):
 
 
 with open(sys.argv[1], "w") as out, ThreadPoolExecutor(4) as pool:
-    for rows in pool.map(reports, sys.argv[2:] or TOOLS):
+    for rows in pool.map(reports, [tool for tool in TOOLS if tool.startswith(tuple(sys.argv[2:]) or "")]):
         out.writelines(json.dumps(row) + "\n" for row in rows)
         out.flush()

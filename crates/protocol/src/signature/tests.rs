@@ -363,6 +363,22 @@ fn any_body_has_a_short_text() {
 }
 
 #[test]
+fn no_damage_to_a_report_stops_the_steps() {
+    let (rules, mut random) = (Rules::default(), StdRng::seed_from_u64(5));
+    let reports = Vec::from_iter(pairs().into_iter().map(|(_, [first, ..])| first));
+    for report in reports.iter().cycle().take(10 * reports.len()) {
+        let mut body = report.as_bytes().to_vec();
+        for _ in 0..8 {
+            let start = random.random_range(0..=body.len());
+            let end = body.len().min(start + random.random_range(0..40));
+            let other = ["", "é", "\u{3000}", "\n", "\n\t", "(", " 0x", "99999999999999999999", "\"", "#0 "];
+            body.splice(start..end, other.choose(&mut random).unwrap().bytes());
+        }
+        assert!(!rules.text(&body).contains(char::is_control), "{}", String::from_utf8_lossy(&body));
+    }
+}
+
+#[test]
 fn the_message_is_found_after_a_very_long_traceback() {
     let frame = "  File \"/app/tree.py\", line 9, in walk\n    walk(child)\n";
     let report =

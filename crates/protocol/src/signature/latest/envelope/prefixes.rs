@@ -44,7 +44,7 @@ pub fn without_others(log: &str) -> String {
     let hidden = lines.iter().filter(|line| {
         may_be_a_frame.is_match(line)
             && !line.starts_with("# ")
-            && !is_a_familiar_frame(line)
+            && (!is_a_frame(line) || pattern!(r"[\]>|] [^ ]").is_match(line) && !is_a_familiar_frame(line))
             && !is_an_object(line)
     });
     let mut of_frames = hidden.take(16).filter_map(|line| {

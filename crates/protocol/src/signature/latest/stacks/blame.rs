@@ -77,8 +77,9 @@ impl Frame {
 
     /// Libraries are mostly built without lines and loaded far from the program, and C's has short names.
     fn may_be_of_a_library(&self, stack: &Stack) -> bool {
-        let is_installed =
-            pattern!(r"^/(usr|lib|opt|nix)|\.so($|\.)|/(std|vendor|third_party|deps|gems|node_modules)/");
+        let is_installed = pattern!(
+            r"^/(usr|lib|opt|nix)|\.so($|\.)|/(std|vendor|third_party|deps|gems|node_modules|site-packages)/"
+        );
         let others = || {
             stack.frames.iter().rev().take_while(|frame| *frame != self).filter(|frame| !frame.is_standard)
         };

@@ -23,12 +23,20 @@ pub enum Look {
 
 /// Without Valgrind's process id, or the border of a group of exceptions.
 pub fn content(line: &str) -> &str {
-    &line[pattern!(r"^(==[0-9]+==( |$)| +\| )").find(line).map_or(0, |border| border.end())..]
+    &line[pattern!(r"^(==[0-9:. ]+==( |$)| +\| )").find(line).map_or(0, |border| border.end())..]
 }
 
 /// `is_announced` if the line is below a heading that promises frames.
 pub fn frame_in(line: &str, is_announced: bool) -> Option<Frame> {
-    let (is_indented, line) = (content(line).starts_with([' ', '\t']), content(line).trim());
+    let (look, lead, rest) = look_of(line, is_announced)?;
+    let number = lead.trim_matches(|letter: char| !letter.is_ascii_digit()).parse().ok();
+    of_a_script(content(line).trim()).or_else(|| Some(Frame { number, ..Frame::of(look, rest) }))
+}
+
+/// With the frame's lead, and the rest of it.
+pub fn look_of(line: &str, is_announced: bool) -> Option<(Look, &str, &str)> {
+    let line = content(line);
+    let (is_indented, line) = (line.starts_with([' ', '\t']), line.trim());
     let may_be_one = pattern!(
         r"0x|^(\* )?(#|at |frame #|[0-9]+[#:])|\+ ?[0-9]|\.[A-Za-z][^ ]* ?([:(@]|line) ?[0-9]|line [0-9]|0000"
     );
@@ -37,30 +45,28 @@ pub fn frame_in(line: &str, is_announced: bool) -> Option<Frame> {
     if line.len() > LONGEST_FRAME || !is_announced && !may_be_one.is_match(line) || is_none.is_match(line) {
         return None;
     }
-    if let Some(frame) = of_a_script(line) {
-        return Some(frame);
-    }
     let lead =
         pattern!(r"^(\* )?((frame )?#[0-9]+:?|[0-9]+#|\[?[0-9]{1,4}[:.)\] ]|(PC: )?@|at|by|from) +|^[0-9]+ ");
     let (lead, rest) = line.split_at(lead.find(line).map_or(0, |lead| lead.end()));
     let look = match lead {
-        _ if is_managed(lead, rest, is_indented) => Look::Managed,
+        _ if is_managed(lead, rest, is_indented) || script().is_match(line) => Look::Managed,
         _ if is_native(lead, rest) => Look::Native,
         _ => may_be_a_frame(lead, rest, is_indented, is_announced).then_some(Look::Doubtful)?,
     };
-    let number = lead.trim_matches(|letter: char| !letter.is_ascii_digit()).parse().ok();
-    Some(Frame { number, ..Frame::of(look, rest) })
+    Some((look, lead, rest))
 }
 
-/// Of Python, pytest and Ruby.
+/// Of Python and Ruby.
+fn script() -> &'static regex::Regex {
+    pattern!(
+        r#"^File "(.*)", line ([0-9]+),? in (.+)|^(?:from )?([^\s]+):([0-9]+):in [`'](?:[^']* in )?([^']+)'"#
+    )
+}
+
 fn of_a_script(line: &str) -> Option<Frame> {
-    let frame = pattern!(
-        r#"^File "(.*)", line ([0-9]+),? in (.+)|^([^\s]+\.py):([0-9]+): in ([^\s]+)$|"#
-        r"^(?:from )?([^\s]+):([0-9]+):in [`'](?:[^']* in )?([^']+)'"
-    );
-    let [file, line, name] = frame.captures(line)?.extract().1;
+    let [file, line, name] = script().is_match(line).then(|| script().captures(line))??.extract().1;
     let (name, file, position) = (name.into(), file.into(), Some((line.parse().ok()?, None)));
-    Some(Frame { look: Look::Managed, name, file, position, ..Frame::default() })
+    Some(Frame { look: Look::Managed, name, file, position, is_familiar: true, ..Frame::default() })
 }
 
 /// Of Java, JavaScript, C# and Rust.
@@ -94,7 +100,8 @@ fn is_native(lead: &str, rest: &str) -> bool {
 }
 
 fn may_be_a_frame(lead: &str, rest: &str, is_indented: bool, is_announced: bool) -> bool {
-    let is_a_message = pattern!(r"^\[?[^ ]+:[0-9]+[:\]]( |$)").is_match(rest) && !rest.contains(": in ");
+    let is_a_message = pattern!(r"^\[?[^ ]+:[0-9]+[:\]]( |$)").is_match(rest)
+        && (!rest.contains(": in ") || rest.contains(".py:"));
     let has_a_place =
         sources_in(rest).next().is_some() || pattern!(r"[A-Za-z_)] ?\+ ?0x[0-9a-f]").is_match(rest);
     let most_words = match has_a_place {

@@ -143,7 +143,7 @@ fn stack_at(lines: &[&str], start: usize) -> Option<Stack> {
         frames.reverse();
     }
     let of_an_origin = pattern!(
-        r"alloc'd|(allocated|created) (by|at|here)|was (created|stored)|in frame$|first observed|As if synchronized|Indirect leak|^created by "
+        r"alloc'd|(allocated|created) (by|at|here)|was (created|stored)|in frame$|first observed|^Other segment|As if synchronized|Indirect leak|^created by "
     );
     Some(Stack {
         role: if of_an_origin.is_match(heading) { Role::Origin } else { Role::Evidence },

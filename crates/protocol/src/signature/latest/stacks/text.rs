@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 
 use super::blame::blamed;
-use super::frame::{Frame, name_of_file, sources_in};
+use super::frame::Frame;
 use super::look::Look;
 use super::scan::{Role, Stack};
 use super::{Stacks, is_of_a_debugger, without_thread};
-use crate::signature::latest::lines::{self, Position};
+use crate::signature::latest::lines;
 use crate::signature::mask::{mask, mask_place};
 use crate::signature::message::distinct;
 use crate::signature::pattern;
@@ -18,13 +18,12 @@ const MOST_NAMED: usize = 64;
 
 impl Stacks {
     /// Masked, as `text` is.
-    pub fn complete(self, text: &str) -> String {
+    pub fn complete(mut self, text: &str) -> String {
+        self.all.extend(self.remarks.stacks());
         let named =
             named_frames(text, &Vec::from_iter(self.all.iter().filter(|stack| stack.is_for_a_reader())));
-        let cited = self.cited.iter().filter(|frame| text.contains(&name_of_file(&frame.file)));
-        let mut positions =
-            BTreeSet::from_iter(named.iter().copied().chain(cited).filter_map(|frame| frame.position));
-        positions.extend(self.placed.iter().filter_map(|line| position_of_message(line, text)));
+        let mut positions = BTreeSet::from_iter(named.iter().filter_map(|frame| frame.position));
+        positions.extend(self.remarks.positions(text));
         let (mut places, mut parts) = (Vec::new(), Vec::new());
         for stack in self.all.iter().filter(|stack| stack.role == Role::Evidence) {
             let frames = lacking(stack, text, &named);
@@ -36,6 +35,9 @@ impl Stacks {
                 None => places.extend((!place.is_empty()).then_some(place)),
             }
         }
+        let strays = if self.all.is_empty() { &self.remarks.strays[..] } else { &[] };
+        positions.extend(strays.iter().filter_map(|frame| frame.position));
+        places.extend(strays.iter().map(Frame::place).filter(|place| !text.contains(place)));
         places.extend((places.is_empty() && parts.is_empty()).then(|| self.last_resort(text)).flatten());
         let mut text = named.iter().fold(text.to_owned(), |text, frame| with_parameters(text, frame));
         if let Some(places) = distinct(places, " and ") {
@@ -57,7 +59,7 @@ impl Stacks {
     fn last_resort(&self, text: &str) -> Option<String> {
         let mut native = self.all.iter().filter(|stack| stack.look == Look::Native);
         let innermost = match self.all.is_empty() {
-            true => Frame { address: self.counter, ..Frame::default() },
+            true => Frame { address: self.remarks.counter, ..Frame::default() },
             false => native.clone().all(|stack| blamed(stack).is_empty()).then(|| native.next())??.frames[0]
                 .clone(),
         };
@@ -82,7 +84,7 @@ fn lacking(stack: &Stack, text: &str, named: &[&Frame]) -> Vec<Frame> {
         return Vec::new();
     }
     let mut frames = blamed(stack);
-    if is_explained && stack.look == Look::Managed && !is_of_a_dump(stack) {
+    if is_explained && stack.look == Look::Managed && !is_of_a_dump(stack) && !is_only_a_verdict(text) {
         // It may be of an exception that was handled. A reader knows only some helpers by their names,
         // and a line that is logged beside a helper names the bug.
         let is_of_the_crash =
@@ -134,20 +136,6 @@ fn named_frames<'a>(text: &str, stacks: &[&'a Stack]) -> Vec<&'a Frame> {
         .collect()
 }
 
-/// Of a line that the text has taken its message from. A host's port looks the same, but for its ending.
-fn position_of_message(lines: &str, text: &str) -> Option<Position> {
-    let (line, message) = lines[lines.find("panicked at ").unwrap_or(0)..].split_once('\n')?;
-    let (_, file, position) = sources_in(line).next()?;
-    let endings = pattern!(
-        r"\.(c|cc|cpp|cxx|h|hh|hpp|m|mm|rs|go|py|rb|[cm]?js|ts|java|kt|scala|cs|php|pl|pm|lua|zig|swift|exs?|erl|hs|ml|nim|jl|d|f90)$"
-    );
-    let name = name_of_file(file);
-    let opening = mask(message.split(['{', '[']).next()?);
-    let is_taken = line.starts_with("panicked at ") && text.contains(&format!("{name}: {opening}"))
-        || text.contains(&mask(line));
-    (endings.is_match(file) && is_taken).then_some(position)
-}
-
 /// Where a program runs out of time or of room is chance.
 fn stops_anywhere(text: &str) -> bool {
     let limits = pattern!(
@@ -155,6 +143,15 @@ fn stops_anywhere(text: &str) -> bool {
         r"OutOfMemory|KeyboardInterrupt|SIG(INT|QUIT|ALRM|TERM|XCPU)"
     );
     limits.is_match(text)
+}
+
+/// With such an exception, a harness ends after it has printed the one that matters.
+fn is_only_a_verdict(text: &str) -> bool {
+    let verdict = pattern!(
+        r"(?i-u)^[a-z._]+: ((the|a|has|have|some|run|runs|test|tests|simulation|workload|worker|seed|case|cases|with|of|for|\x01)[ :=]+)*"
+        r"(failed|failures?|crashed)([ :=.!]+(with|for|at|seed|\x01))*[.!]? in [!-:<-~]+( \([!-~]+\))?$"
+    );
+    verdict.is_match(text)
 }
 
 /// Java lists the threads of a deadlock by their names.
