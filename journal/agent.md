@@ -1,5 +1,7 @@
 # An agent for workers that fork
 
+[A later decision](agent-evidence.md) has changed its waits, repeats and late parents.
+
 ## The problem
 
 A fork server in C had no way to record. A writer does not survive `fork()`, so a branch cost 330 to 540 ms. Parents needed ids, a pipe into `import` saved nothing until its end, and an outage stopped every worker.
