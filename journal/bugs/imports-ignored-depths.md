@@ -11,4 +11,4 @@
 
 **Cost.** Four bytes a node until the plan is made. A file with a gap is refused even for a new tree, since its births would be wrong for every later copy. To import one, name `id` and `parent` as an edge list's keys in `--columns`.
 
-**Suspicion.** The other order is not covered. If the subtree comes first and either file lacks births, the whole tree's root is new, and so all nodes below it count as new. The target does not record that its root was the top of a subtree.
+**The other order** was found by reading the fix. If the subtree came first and either file lacked births, the whole tree's root was new, and so all nodes below it counted as new. A record now lists the tops that it sends, and any new node that looks like one is in doubt. Comparing all new nodes with all saved roots needs no record, but can take a read of the whole target at each import. Subtrees that 0.10.0 has imported are not listed, and so not covered.

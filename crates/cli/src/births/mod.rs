@@ -110,6 +110,8 @@ pub struct Provenance {
     aliases: Index,
     /// Each import or copy knew the births of all that it added.
     pub knows_all_births: bool,
+    /// See [`Record::tops`].
+    pub tops: Vec<NodeId>,
 }
 
 /// A node of the tree that had some id elsewhere. It is not saved if its import was interrupted.
@@ -130,6 +132,7 @@ impl Provenance {
             births: Births::new(origin, records),
             by_source: Index::by_source(births.chain(aliases())),
             aliases: Index::by_target(aliases()),
+            tops: records.iter().flat_map(|record| &record.tops).copied().collect(),
             knows_all_births: records.iter().all(Record::has_all_births),
         }
     }

@@ -68,6 +68,7 @@ pub fn decode(bytes: &[u8], target: TreeName, earlier: &[Record]) -> Result<Reco
         stream,
         births: Runs(births),
         aliases: Runs(aliases),
+        tops: Vec::new(),
         is_old: true,
         is_copy: false,
     })

@@ -32,6 +32,9 @@ pub struct Record {
     pub births: Runs,
     /// Other ids of the nodes that it sends or finds. By these, a later export names their children's parents.
     pub aliases: Runs,
+    /// The roots that it sends which had a parent in their source. They follow the rest, unless there are none.
+    #[serde(skip)]
+    pub tops: Vec<NodeId>,
     /// See [`old_records`].
     #[serde(skip)]
     pub is_old: bool,
@@ -41,6 +44,19 @@ pub struct Record {
 }
 
 impl Record {
+    fn encode(&self) -> Result<Vec<u8>> {
+        Ok(if self.tops.is_empty() {
+            postcard::to_stdvec(self)
+        } else {
+            postcard::to_stdvec(&(self, &self.tops))
+        }?)
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Record> {
+        let (record, rest) = postcard::take_from_bytes(bytes)?;
+        Ok(if rest.is_empty() { record } else { Record { tops: postcard::from_bytes(rest)?, ..record } })
+    }
+
     pub fn is_empty(&self) -> bool {
         self.stream.is_none() && self.births.0.is_empty() && self.aliases.0.is_empty()
     }
@@ -144,7 +160,7 @@ impl<'a> Records<'a> {
     fn decode(&self, Stored { id, is_old, bytes }: &Stored, earlier: &[Record]) -> Result<Record> {
         let decode = || match zstd::decode_all(&bytes[..])? {
             bytes if *is_old => old_records::decode(&bytes, self.origin.into(), earlier),
-            bytes => Ok(postcard::from_bytes(&bytes)?),
+            bytes => Record::decode(&bytes),
         };
         decode()
             .with_context(|| format!("node {id} of {} is not the record of an import or a copy", self.tree))
@@ -153,7 +169,7 @@ impl<'a> Records<'a> {
     /// Puts the record after the one with the id `last`. Fails with a conflict if its turn has another record.
     pub async fn write(&self, record: &Record, last: Option<NodeId>) -> Result<()> {
         let (Records { client, tree, .. }, key) = (self, self.origin.to_string());
-        let bytes = zstd::encode_all(&postcard::to_stdvec(record)?[..], 0)?;
+        let bytes = zstd::encode_all(&record.encode()?[..], 0)?;
         let (ancestors, own) = bytes.split_at(bytes.len().saturating_sub(PIECE_BYTES));
         let copied = record.stream.filter(|_| record.is_copy);
         let copied = copied.map(|(first, nodes)| CopiedIds(first..first + u64::from(nodes)).to_string());

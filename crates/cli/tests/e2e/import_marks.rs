@@ -113,4 +113,14 @@ async fn the_top_of_a_subtree_without_a_birth_may_be_any_node_that_looks_like_it
     program.fails(&["import", "archive", "file"], 1, &["cannot be told apart"]).await;
     assert!(program.ok(&["import", "mine", "file"]).await.starts_with("Nothing to add"));
     program.ok(&["import", "archive", "file", "--source", "unrelated"]).await;
+
+    // The other way round, whichever file lacks the births.
+    program.ok(&["import", "first", "file"]).await;
+    program
+        .fails(&["copy-paths", "night", "first", &(first + 2).to_string()], 1, &["cannot be told apart"])
+        .await;
+    program.ok(&["export", "night", "--under", &(first + 1).to_string(), "-o", "subtree.csv"]).await;
+    program.ok(&["import", "second", "subtree.csv"]).await;
+    world.write("whole", world.http().get("mine/export").await.to_string());
+    program.fails(&["import", "second", "whole"], 1, &["cannot be told apart"]).await;
 }

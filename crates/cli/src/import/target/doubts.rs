@@ -23,22 +23,29 @@ impl Comparison<'_> {
     /// `source` is the tree that the plan was read from, unless it is a file.
     pub async fn refuse_doubts(&mut self, source: Option<&str>) -> Result<()> {
         let (plan, provenance, is_old) = (self.plan, self.provenance, self.tree.pinned.predates_births);
-        // Nodes below a new one are new too.
+        let is_open = |at: usize| !plan.ids.is_empty() && self.partners[at].is_none();
+        let is_decided = |at: usize| provenance.knows_all_births && plan.true_birth(at).is_some();
+        // Nodes below a new one are new too, unless the tree has them in a subtree.
         let place = |position: u32| {
             let at = position as usize;
-            let parent = self.saved_parent(at).filter(|_| self.partners[at].is_none())?;
-            if provenance.knows_all_births && plan.true_birth(at).is_some() && !(is_old && parent.is_none()) {
+            let parent = self.saved_parent(at).filter(|_| is_open(at))?;
+            if is_decided(at) && !(is_old && parent.is_none()) {
                 return None;
             }
             let (content, is_top) = (self.contents[at], plan.tops.binary_search(&position).is_ok());
-            (!plan.ids.is_empty()).then(|| if is_top { content.whole } else { content.below(parent) })
+            Some(if is_top { content.whole } else { content.below(parent) })
         };
-        let saved = self.tree.like(plan, place, self.progress).await?;
+        let mut saved = self.tree.like(plan, place, self.progress).await?.0;
+        let undecided = || (0..plan.nodes as usize).filter(|&at| is_open(at) && !is_decided(at));
+        let tops = undecided().next().map(|_| provenance.tops.clone()).unwrap_or_default();
+        let tops = self.tree.with_ids(tops, self.progress).await?.0;
+        let of_tops = FxHashSet::from_iter(tops.iter().map(|top| top.content.whole));
+        let like_tops = undecided().filter(|&at| of_tops.contains(&self.contents[at].whole));
+        saved.extend(tops);
         // The nodes of one place and one tree of birth are all in the same doubt.
         let mut places = FxHashMap::<u64, FxHashMap<Option<TreeName>, usize>>::default();
-        for (position, place) in
-            (0..plan.nodes).filter_map(|position| Some((position as usize, place(position)?)))
-        {
+        let placed = (0..plan.nodes).filter_map(|position| Some((position as usize, place(position)?)));
+        for (position, place) in placed.chain(like_tops.map(|at| (at, self.contents[at].below(None)))) {
             places
                 .entry(place)
                 .or_default()
@@ -46,7 +53,7 @@ impl Comparison<'_> {
                 .or_insert(position);
         }
         let (mut sources, mut asked) = (source.map(|tree| vec![tree.to_owned()]), FxHashSet::default());
-        for node in saved.0.iter().filter(|node| !self.taken.contains(&node.id)) {
+        for node in saved.iter().filter(|node| !self.taken.contains(&node.id)) {
             let own_places = [node.content.below(node.parent), node.content.whole];
             for &position in
                 own_places.iter().filter_map(|place| places.get(place)).flat_map(|all| all.values())

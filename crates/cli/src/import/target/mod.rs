@@ -199,6 +199,7 @@ impl<'a> Target<'a> {
         let source = source.unwrap_or_else(|| provenance.tree().of_file_in(number.into()));
         let record = Record {
             turn: number,
+            tops: plan.tops.iter().map(|&top| ids[top as usize]).filter(|id| sent.contains(id)).collect(),
             is_copy,
             stream: (nodes > 0).then_some((first_id, nodes)),
             ..new_names(plan, source, &ids, &sent, &provenance)
