@@ -118,26 +118,29 @@ class Twins:
                             (*nodes[-1], seq, kind, time, None if body == b"\xff" else body.decode())
                         )
         self.ids: list[int] = [node[0] for node in nodes]
-        self.duck = duckdb.connect()
-        for table, rows, types in ("sent_nodes", nodes, NODE_TYPES), ("sent_events", events, EVENT_TYPES):
-            columns = [
-                pa.array(values, of)
-                for values, of in zip(zip(*rows, strict=True), types.values(), strict=True)
-            ]
-            self.duck.register(table, pa.table(columns, names=list(types)))
+        self.sent = {"sent_nodes": (nodes, NODE_TYPES), "sent_events": (events, EVENT_TYPES)}
+        self.duck = self.load()
+
+    def load(self) -> duckdb.DuckDBPyConnection:
+        duck = duckdb.connect()
+        for table, (rows, types) in self.sent.items():
+            columns = zip(zip(*rows, strict=True), types.values(), strict=True)
+            duck.register(table, pa.table([pa.array(*column) for column in columns], names=list(types)))
         may_give_null = duckdb.func.FunctionNullHandling.SPECIAL
-        self.duck.create_function("member", member, [str, str], str, null_handling=may_give_null)
-        self.duck.execute(SETUP)
+        duck.create_function("member", member, [str, str], str, null_handling=may_give_null)
+        return duck.execute(SETUP)
 
     def in_duckdb(self, text: str, optimizer: str = "enable") -> Rows | str:
         """Or why there are none."""
-        timer = threading.Timer(20, self.duck.interrupt)
+        timer = threading.Timer(100, self.duck.interrupt)
         timer.start()
         try:
             self.duck.execute(f"PRAGMA {optimizer}_optimizer")
             rows = self.duck.execute(text).fetchmany(MOST_ROWS)
             return rows if len(rows) < MOST_ROWS else "too many rows"
         except duckdb.Error as error:
+            if isinstance(error, duckdb.InternalException | duckdb.FatalException):
+                self.duck = self.load()
             return str(error).partition("\n")[0]
         finally:
             timer.cancel()

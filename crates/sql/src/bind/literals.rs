@@ -6,9 +6,8 @@ use datafusion::sql::sqlparser::ast::{DataType, ExactNumberInfo, Expr, UnaryOper
 
 use super::Result;
 use super::syntax::{cast, number, refuse, text, written};
+use crate::rewrite::EXACT_IN_A_FLOAT;
 
-/// Up to here, a float holds every whole number.
-const EXACT_IN_A_FLOAT: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
 const PLACES: u8 = 9;
 
 pub fn check(expr: &mut Expr) -> Result {

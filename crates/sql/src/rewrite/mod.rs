@@ -43,6 +43,7 @@ use datafusion::physical_optimizer::output_requirements::OutputRequirements;
 use datafusion::prelude::SessionConfig;
 
 use self::guards::{ExtractKeys, ForgetKeys, KeylessTables, PushFilters};
+pub use self::numbers::{EXACT_IN_A_FLOAT, exactly};
 pub use self::sets::IS_NEW;
 pub use self::written::WRITTEN;
 use crate::bind::Bound;

@@ -19,7 +19,7 @@ use super::{columns, function, named_as, project, rewrite_node, rewrite_plan};
 use crate::Error;
 
 /// Up to here, a float holds every whole number.
-const EXACT_IN_A_FLOAT: u64 = 1 << f64::MANTISSA_DIGITS;
+pub const EXACT_IN_A_FLOAT: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
 /// It holds any id and any `bigint`.
 const WIDE: DataType = DataType::Decimal128(20, 0);
 const WIDEST: DataType = DataType::Decimal128(38, 0);
@@ -174,7 +174,7 @@ fn sums(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
 
 /// It looks at the casts right below `expr`, since their use decides.
 fn casts(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
-    let is_small = |side: &Expr| matches!(side.as_literal(), Some(ScalarValue::Float64(Some(it))) if it.abs() < EXACT_IN_A_FLOAT as f64);
+    let is_small = |side: &Expr| matches!(side.as_literal(), Some(ScalarValue::Float64(Some(it))) if it.abs() < EXACT_IN_A_FLOAT);
     match expr {
         // By its digits, since 0.1 as a float is 0.1000000000000000055.
         Expr::Cast(mut it)

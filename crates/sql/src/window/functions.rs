@@ -9,13 +9,14 @@ use std::sync::Arc;
 use datafusion::arrow::array::{
     Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Float64Array, Int64Array, make_comparator,
 };
-use datafusion::arrow::compute::{CastOptions, SortOptions, cast_with_options, concat};
+use datafusion::arrow::compute::{SortOptions, concat};
 use datafusion::arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Decimal128Type, Float64Type};
 use datafusion::common::Result;
 
 use super::forest::{Entry, Forest, NONE};
 use super::results::Results;
 use super::{Call, Frame, Function};
+use crate::rewrite::exactly;
 
 /// By row.
 pub struct Operands<'a> {
@@ -45,7 +46,7 @@ pub fn evaluate(call: &Call, forest: &Forest, operands: Operands, result_type: &
         }
         Function::Sum | Function::Avg => {
             let sums = sums(call, forest, values, &count())?;
-            Results::Values(cast(&sums, result_type).map_err(|_| call.refuse(TOO_LARGE))?)
+            Results::Values(exactly(&sums, result_type).map_err(|_| call.refuse(TOO_LARGE))?)
         }
         Function::Min | Function::Max => {
             let compare = make_comparator(values, values, SortOptions::default())?;
@@ -90,7 +91,7 @@ fn sums(call: &Call, forest: &Forest, values: &ArrayRef, counts: &[u32]) -> Resu
     };
     if let Some(scale) = exact_scale.filter(|_| call.function == Function::Sum) {
         let wide = DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale);
-        let (values, has_overflowed) = (cast(values, &wide)?, Cell::new(false));
+        let (values, has_overflowed) = (exactly(values, &wide)?, Cell::new(false));
         let values = values.as_primitive::<Decimal128Type>();
         let add = |a: i128, b: i128| {
             let (sum, overflows) = a.overflowing_add(b);
@@ -105,7 +106,7 @@ fn sums(call: &Call, forest: &Forest, values: &ArrayRef, counts: &[u32]) -> Resu
         let sums = Decimal128Array::new(sums.into(), Some(counts.iter().map(|&count| count > 0).collect()));
         return Ok(Arc::new(sums.with_data_type(wide)));
     }
-    let values = cast(values, &DataType::Float64)?;
+    let values = exactly(values, &DataType::Float64)?;
     let values = values.as_primitive::<Float64Type>();
     let mut sums = fold(
         forest,
@@ -117,11 +118,6 @@ fn sums(call: &Call, forest: &Forest, values: &ArrayRef, counts: &[u32]) -> Resu
         sums.iter_mut().zip(counts).for_each(|(sum, &count)| *sum /= f64::from(count));
     }
     Ok(Arc::new(Float64Array::new(sums.into(), Some(counts.iter().map(|&count| count > 0).collect()))))
-}
-
-/// Fails where Arrow's `cast` would give null.
-fn cast(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
-    Ok(cast_with_options(values, to, &CastOptions { safe: false, ..Default::default() })?)
 }
 
 /// By row, the join of the states of its frame's rows. `join` is associative, and on a path gets the earlier first.

@@ -78,6 +78,24 @@ async fn a_scan_reads_only_the_kinds_and_columns_that_are_needed() {
     }
 }
 
+#[tokio::test]
+async fn each_recipe_of_the_guide_reads_only_its_kinds_and_is_shared_by_other_nodes() {
+    let guide = include_str!("../../../../docs/guides/sql.md").replace("1662223081711411872", "3");
+    let recipes = Vec::from_iter(guide.split("```sql").skip(1).filter_map(|rest| rest.split("```").next()));
+    assert_eq!(recipes.len(), 12);
+    for recipe in recipes {
+        let tree = small();
+        rows(&tree, recipe).await;
+        let scans = tree.scans.lock().unwrap();
+        let is_narrow = |scan: &Scan| scan.kinds.is_some() && scan.steps.is_some();
+        assert!(!scans.is_empty() && scans.iter().all(is_narrow), "{recipe}");
+        assert!(
+            scans.iter().all(|scan| scan.hints.seq_only_orders != recipe.contains("depth, seq")),
+            "{recipe}"
+        );
+    }
+}
+
 async fn hints_of(text: &str) -> Hints {
     let tree = small();
     rows(&tree, text).await;

@@ -10,7 +10,9 @@ use datafusion::logical_expr::{
     MaterializedCtePlan, MaterializedCteScan, TableType, ident,
 };
 
-use super::untie::{self, Domain, Untied, joined, or_of_no_rows, same, ties};
+use super::domain::Domain;
+use super::ties::ties;
+use super::untie::{self, Untied, joined, or_of_no_rows, same};
 use super::{Joiner, columns, project};
 use crate::bind::is_steady;
 

@@ -11,7 +11,9 @@
 //!
 //! Inner subqueries come first. What they use of a query further out stays in their plan until its turn.
 
+mod domain;
 mod join;
+mod ties;
 mod untie;
 
 use std::sync::Arc;
@@ -31,7 +33,7 @@ use datafusion::logical_expr::{
 };
 
 use self::join::Outer;
-use self::untie::{as_outer, outer_columns, substitute, ties};
+use self::ties::{as_outer, outer_columns, outer_columns_of, substitute, ties};
 use super::{columns, function, keeping_name, project, rewrite_node, rewrite_plan};
 use crate::Error;
 use crate::bind::Bound;
@@ -102,7 +104,7 @@ impl Joiner<'_> {
         if let LogicalPlan::Aggregate(aggregate) = &plan {
             // SQL gives such a call to the outer query.
             for call in aggregate.aggr_expr.iter().filter(|call| !call.any_column_refs()) {
-                if let Some(column) = untie::outer_columns_of(call)?.first() {
+                if let Some(column) = outer_columns_of(call)?.first() {
                     return Err(self.refuse(
                         column,
                         "an aggregate of only outer columns. Work it out in the outer query",
