@@ -70,7 +70,7 @@ pub fn decode(bytes: &[u8], target: TreeName, earlier: &[Record]) -> Result<Reco
         aliases: Runs(aliases),
         tops: Vec::new(),
         is_old: true,
-        is_copy: false,
+        copied: Vec::new(),
     })
 }
 

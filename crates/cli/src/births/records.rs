@@ -38,9 +38,9 @@ pub struct Record {
     /// See [`old_records`].
     #[serde(skip)]
     pub is_old: bool,
-    /// The nodes that it sends come from this cluster. That is written beside the record, for triage.
+    /// The nodes that it sends from this cluster. They are written beside the record, for triage.
     #[serde(skip)]
-    pub is_copy: bool,
+    pub copied: Vec<CopiedIds>,
 }
 
 impl Record {
@@ -171,15 +171,14 @@ impl<'a> Records<'a> {
         let (Records { client, tree, .. }, key) = (self, self.origin.to_string());
         let bytes = zstd::encode_all(&record.encode()?[..], 0)?;
         let (ancestors, own) = bytes.split_at(bytes.len().saturating_sub(PIECE_BYTES));
-        let copied = record.stream.filter(|_| record.is_copy);
-        let copied = copied.map(|(first, nodes)| CopiedIds(first..first + u64::from(nodes)).to_string());
+        let copied = Vec::from_iter(record.copied.iter().map(CopiedIds::to_string));
         let mut parent = None;
         for pieces in ancestors.chunks(PIECES_IN_A_BATCH * PIECE_BYTES) {
             let id = match parent {
                 Some(parent) => parent + 1,
                 None => client.open_stream(tree).await?,
             };
-            parent = self.append(id, parent, None, pieces, None).await?;
+            parent = self.append(id, parent, None, pieces, &[]).await?;
         }
         let mut id = match last {
             Some(last) => last + 1,
@@ -187,7 +186,7 @@ impl<'a> Records<'a> {
         };
         let mut sealed = 0;
         loop {
-            let conflict = match self.append(id, parent, Some(&key), own, copied.as_deref()).await {
+            let conflict = match self.append(id, parent, Some(&key), own, &copied).await {
                 Err(error) if has_code(&error, Code::Conflict) => error,
                 appended => return appended.map(drop),
             };
@@ -211,12 +210,13 @@ impl<'a> Records<'a> {
         mut parent: Option<NodeId>,
         key: Option<&str>,
         pieces: &[u8],
-        copied: Option<&str>,
+        copied: &[String],
     ) -> Result<Option<NodeId>> {
         let mut batch = Batch { first_id, ..Batch::default() };
         for (id, body) in (first_id..).zip(pieces.chunks(PIECE_BYTES)) {
             batch.parents.push(parent.replace(id));
-            let events = [(KIND, body)].into_iter().chain(copied.map(|ids| (COPIED_IDS, ids.as_bytes())));
+            let events =
+                [(KIND, body)].into_iter().chain(copied.iter().map(|ids| (COPIED_IDS, ids.as_bytes())));
             batch.payloads.push(key, events.map(|(kind, body)| Event { kind, time: None, body }));
         }
         self.client.append(&self.tree, &batch).await?;

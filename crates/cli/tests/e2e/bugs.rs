@@ -131,9 +131,17 @@ async fn a_copy_of_a_fixed_bugs_crash_is_no_return_unless_its_tree_is_unknown() 
     program.ok(&["export", "raft-1", "-o", "1.parquet"]).await;
     program.ok(&["import", "raft-imported", "1.parquet"]).await;
     program.ok(&["import", "raft-2", "1.csv"]).await;
+    world.write("0.csv", "key,parent_key,kind,body\nquiet,,pass,\n");
+    program.ok(&["import", "raft-0", "0.csv"]).await;
+    program.ok(&["copy-paths", "raft-0", "raft-copied", "quiet"]).await;
+    program.ok(&["drop", "raft-0", "--yes"]).await;
+    program.ok(&["export", "raft-copied", "-o", "mixed.parquet"]).await;
+    program.ok(&["import", "raft-mixed", "mixed.parquet"]).await;
     program.ok(&["drop", "raft-1", "--yes"]).await;
     program.ok(&["import", "raft-foreign", "1.parquet"]).await;
-    for (tree, code) in [("raft-copied", 0), ("raft-imported", 0), ("raft-2", 1), ("raft-foreign", 1)] {
+    for (tree, code) in
+        [("raft-copied", 0), ("raft-mixed", 0), ("raft-imported", 0), ("raft-2", 1), ("raft-foreign", 1)]
+    {
         assert_eq!(program.run(&["bugs", tree, "--fail-on", "new"]).await.code, Some(code), "{tree}");
     }
 }

@@ -5,18 +5,37 @@ use std::ops::Range;
 
 use futures::{StreamExt, stream};
 use rootline_client::Client;
-use rootline_protocol::NodeId;
+use rootline_protocol::{CopiedIds, NodeId, limits};
 
 use crate::births::{READS_IN_FLIGHT, TreeName};
 use crate::import::Plan;
 
-/// Whether this cluster has the trees in which the `sent` nodes were born. The plan's nodes get the `ids`.
+/// Each is an event of the record. The nodes in any further ranges count as having run elsewhere.
+const MOST_RANGES: usize = limits::NODE_EVENTS - 1;
+
+/// Those of the `sent` nodes that were born in a tree which this cluster has. The plan's nodes get the `ids`.
 /// A tree that cannot be asked counts as absent, so that no return is missed.
-pub async fn are_all(client: &Client, plan: &Plan, ids: &[NodeId], sent: &Range<NodeId>) -> bool {
-    let positions = (0..ids.len()).filter(|&position| sent.contains(&ids[position]));
-    let trees: Option<BTreeSet<TreeName>> =
-        positions.map(|position| Some(plan.true_birth(position)?.tree)).collect();
-    let Some(mut unfound) = trees.filter(|trees| !trees.is_empty()) else { return false };
+pub async fn among(client: &Client, plan: &Plan, ids: &[NodeId], sent: &Range<NodeId>) -> Vec<CopiedIds> {
+    let births = || {
+        let sent = ids.iter().enumerate().filter(|(_, id)| sent.contains(id));
+        sent.filter_map(|(position, &id)| Some((id, plan.true_birth(position)?.tree)))
+    };
+    let absent = absent_of(client, births().map(|(_, tree)| tree).collect()).await;
+    let mut copied: Vec<CopiedIds> = Vec::new();
+    for (id, _) in births().filter(|(_, tree)| !absent.contains(tree)) {
+        match copied.last_mut() {
+            Some(CopiedIds(last)) if last.end == id => last.end += 1,
+            _ => copied.push(CopiedIds(id..id + 1)),
+        }
+    }
+    copied.truncate(MOST_RANGES);
+    copied
+}
+
+async fn absent_of(client: &Client, mut unfound: BTreeSet<TreeName>) -> BTreeSet<TreeName> {
+    if unfound.is_empty() {
+        return unfound;
+    }
     let ask = async |tree: String| client.origin(&tree).await;
     let mut origins = stream::iter(client.list_trees().await.unwrap_or_default())
         .map(ask)
@@ -26,5 +45,5 @@ pub async fn are_all(client: &Client, plan: &Plan, ids: &[NodeId], sent: &Range<
     {
         origin.into_iter().for_each(|origin| _ = unfound.remove(&origin.into()));
     }
-    unfound.is_empty()
+    unfound
 }

@@ -27,7 +27,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use rootline_client::Client;
-use rootline_protocol::{Code, NodeId};
+use rootline_protocol::{Code, CopiedIds, NodeId};
 use tokio::time::{Instant, sleep};
 
 use self::by_name::Changed;
@@ -194,13 +194,16 @@ impl<'a> Target<'a> {
         let (mut new_ids, sent) = (first_id.., first_id..first_id + u64::from(nodes));
         let ids =
             Vec::from_iter(partners.into_iter().filter_map(|partner| partner.or_else(|| new_ids.next())));
-        let is_copy = is_of_a_tree || born_here::are_all(self.client, plan, &ids, &sent).await;
+        let copied = match is_of_a_tree {
+            true => Vec::from_iter((nodes > 0).then(|| CopiedIds(sent.clone()))),
+            false => born_here::among(self.client, plan, &ids, &sent).await,
+        };
         let source = Some(plan.tree).filter(|tree| tree.is_real()).or(source);
         let source = source.unwrap_or_else(|| provenance.tree().of_file_in(number.into()));
         let record = Record {
             turn: number,
             tops: plan.tops.iter().map(|&top| ids[top as usize]).filter(|id| sent.contains(id)).collect(),
-            is_copy,
+            copied,
             stream: (nodes > 0).then_some((first_id, nodes)),
             ..new_names(plan, source, &ids, &sent, &provenance)
         };

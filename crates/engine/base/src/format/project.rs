@@ -176,11 +176,13 @@ fn in_force<'a>(entries: &'a [StoredRule], tree: &str) -> Vec<&'a StoredRule> {
 }
 
 impl StoredMark {
-    /// A mark that was made through another tree may have other readers, so only a withdrawal takes its place.
+    /// A mark that was made through another tree may have other readers, so only a withdrawal takes its place. A
+    /// withdrawal stands for all that it has hidden, which a backup may bring back, so only another takes its place too.
     fn hides(&self, earlier: &StoredMark) -> bool {
-        self.scope.covers(&earlier.scope)
-            && (self.tree == earlier.tree || self.status == Status::None)
-            && (self.link.is_some() || earlier.link.is_none())
+        let is_successor = self.tree == earlier.tree
+            && earlier.status != Status::None
+            && (self.link.is_some() || earlier.link.is_none());
+        self.scope.covers(&earlier.scope) && (self.status == Status::None || is_successor)
     }
 }
 
@@ -241,6 +243,37 @@ mod tests {
         let lengths = record.rule_history_of("a").iter().rev().map(|(_, rules)| rules.len()).collect_vec();
         assert_eq!(lengths[..63], [2, 1, 1].repeat(21));
         assert!(lengths.len() <= REMEMBERED_CHANGES_OF_RULES + 3);
+    }
+
+    #[test]
+    fn no_older_copy_changes_the_marks() {
+        let statuses = [Status::Known, Status::Fixed, Status::None];
+        let choices = itertools::iproduct!(statuses, ["a", "b"], [None, Some("ticket")]);
+        for history in std::iter::repeat_n(choices, 4).multi_cartesian_product() {
+            let (mut live, mut copies) = (ProjectRecord::default(), Vec::new());
+            for (&(status, tree, link), order) in history.iter().zip(1..) {
+                let mark = StoredMark {
+                    signature: Signature(7),
+                    status,
+                    link: link.or((status == Status::None).then_some("")).map(String::from),
+                    tree: tree.into(),
+                    scope: Trees::All,
+                    marked_ms: order,
+                    fixed_after_ms: 0,
+                    namings: [1].into(),
+                    text: None,
+                    replaces: BTreeSet::new(),
+                    order,
+                };
+                live.add_marks(&[mark], []);
+                copies.push(live.clone());
+            }
+            for copy in copies {
+                let mut restored = live.clone();
+                restored.merge(&copy);
+                assert_eq!(restored.marks, live.marks, "{history:?}");
+            }
+        }
     }
 
     #[test]

@@ -30,7 +30,7 @@ const MOST_STEPS: usize = 64 << 20;
 /// A step takes about as long as decoding this many bytes.
 const STEP_BYTES: usize = 4;
 
-/// Each kind that the tree has never seen, with the nearest ones that it has.
+/// Each kind that the tree has never seen, with the nearest ones that it has, or had before a pruning.
 pub async fn unknown_kinds(
     queries: &Queries,
     tree: Arc<Tree>,
@@ -48,7 +48,13 @@ pub async fn absent_kinds(
     kinds: &BTreeSet<String>,
 ) -> Result<BTreeMap<String, Vec<String>>> {
     let (admission, trace) = (queries.limits.admission(Class::Scan), &Trace::default());
-    absent_in(queries, &admission, tree, &tree.prove_all(trace).await?, kinds, trace).await
+    let views = tree.prove_all(trace).await?;
+    let absent = absent_in(&admission, tree, &views, kinds, trace).await?;
+    if absent.is_empty() {
+        return Ok(BTreeMap::new());
+    }
+    let (_, left) = count(&admission, tree, &views, trace).await?;
+    suggest(queries, &admission, absent, left.events.into_keys().collect()).await
 }
 
 /// `None` if they are too many to list.
@@ -79,23 +85,29 @@ pub(super) async fn unknown_in(
     kinds: &BTreeSet<String>,
     trace: &Trace,
 ) -> Result<BTreeMap<String, Vec<String>>> {
-    let mut unknown = BTreeMap::new();
-    for (kind, nearest) in absent_in(queries, admission, tree, views, kinds, trace).await? {
+    let mut unknown = Vec::new();
+    for kind in absent_in(admission, tree, views, kinds, trace).await? {
         if !tree.has_thinned(&kind).await? {
-            unknown.insert(kind, nearest);
+            unknown.push(kind);
         }
     }
-    Ok(unknown)
+    if unknown.is_empty() {
+        return Ok(BTreeMap::new());
+    }
+    let known = match tree.kinds_before_pruning().await? {
+        Some(earlier) => earlier.iter().cloned().collect(),
+        None => count(admission, tree, views, trace).await?.1.events.into_keys().collect(),
+    };
+    suggest(queries, admission, unknown, known).await
 }
 
 async fn absent_in(
-    queries: &Queries,
     admission: &Admission,
     tree: &Tree,
     views: &[Arc<View>],
     kinds: &BTreeSet<String>,
     trace: &Trace,
-) -> Result<BTreeMap<String, Vec<String>>> {
+) -> Result<Vec<String>> {
     let is_tallied = |kind: &String| {
         views.iter().flat_map(|view| view.tallies()).any(|tally| tally.kinds.contains_key(kind))
     };
@@ -119,12 +131,7 @@ async fn absent_in(
     let kinds = kinds.iter().collect_vec();
     let checks = stream::iter(0..kinds.len()).map(|at| if_unknown(kinds[at], trace.fork()));
     let unknown: Vec<_> = checks.buffered(PARTITIONS_IN_FLIGHT).try_collect().await?;
-    let unknown = unknown.into_iter().flatten().collect_vec();
-    if unknown.is_empty() {
-        return Ok(BTreeMap::new());
-    }
-    let (_, known) = count(admission, tree, views, trace).await?;
-    suggest(queries, admission, unknown, known.events.into_keys().collect()).await
+    Ok(unknown.into_iter().flatten().collect())
 }
 
 /// The kinds of these views or of later ones, with the views that were counted.

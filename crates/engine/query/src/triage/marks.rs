@@ -13,6 +13,7 @@ use rootline_protocol::{
 };
 
 use super::bugs::Comparison;
+use super::fix_time::Fix;
 use super::moves::{may_have_moved, moved_heirs};
 use super::old_marks::{heirs_by_time, is_old, is_unexplained, lacks_a_keep_rule, may_have_lost_its_rules};
 use super::regrouping::is_part_of;
@@ -21,9 +22,7 @@ use super::{Findings, Grouping, Triage, has_findings};
 use crate::base::Trace;
 use crate::catalog::{Catalog, Freshness, Tree};
 use crate::format::bug_table::{ANOTHER, Group, Summary, under};
-use crate::format::file::SlotKind;
 use crate::format::project::StoredMark;
-use crate::lsm::View;
 use crate::project::{self, Author, Project};
 
 /// Those of one project.
@@ -97,11 +96,20 @@ impl Triage {
                 .extend(self.joined_with(catalog, &tree, &project, signature, query, readable).await?);
         }
         // The next campaign may have run already, so the time of the mark would miss its crashes.
-        mark.fixed_after_ms =
-            match heirs_in(&summary, &mark).iter().map(|heir| summary.groups[heir].newest.ms).max() {
-                None if is_fixed => last_commit_ms(&tree).await?,
-                last_crash_ms => last_crash_ms.unwrap_or(0),
+        let heirs = heirs_in(&summary, &mark);
+        mark.fixed_after_ms = if is_fixed {
+            let is_replaced = |other: &&StoredMark| {
+                other.signature == signature || mark.replaces.contains(&other.signature)
             };
+            let fix = Fix {
+                summary: &summary,
+                heirs,
+                replaced: project.marks_for(readable).filter(is_replaced).collect(),
+            };
+            self.time_of_fix(catalog, &tree, &query.kinds, fix).await?
+        } else {
+            heirs.iter().map(|heir| summary.groups[heir].newest.ms).max().unwrap_or(0)
+        };
         project::set_mark(&tree, author, &mark, &namings).await?;
         Ok(project::shown(&[&earlier[..], &[&mark]].concat()).expect("there is a mark"))
     }
@@ -371,14 +379,6 @@ fn may_mean_another_bug(mark: &StoredMark, compared: &Comparison) -> bool {
     found.summary.groups.contains_key(&mark.signature)
         && earlier.as_ref().is_none_or(|earlier| !earlier.summary.groups.contains_key(&mark.signature))
         && grouping.rules.naming().rules.iter().any(is_later)
-}
-
-async fn last_commit_ms(tree: &Tree) -> Result<u64> {
-    let of_partition = |view: &Arc<View>| {
-        let last = view.tail.iter().rfind(|slot| slot.header.kind == SlotKind::Commit);
-        last.map_or(view.manifest.floor_ms(), |slot| slot.header.written_ms)
-    };
-    Ok(tree.snapshot(&Trace::default()).await?.views.iter().map(of_partition).max().unwrap_or(0))
 }
 
 /// Where no crash is at hand: the bug that later rules make of the mark's text, and pruned bugs whose texts differ from

@@ -14,6 +14,7 @@ mod baseline;
 mod bugs;
 mod causes;
 mod copies;
+mod fix_time;
 mod grouping;
 mod kept;
 mod marks;

@@ -56,10 +56,18 @@ impl Tree {
         if self.life().pruned.last().is_none_or(|pruned| pruned.keep.has_all(kind)) {
             return Ok(false);
         }
+        Ok(self.kinds_before_pruning().await?.is_none_or(|earlier| earlier.contains(kind)))
+    }
+
+    /// `None` if it was never pruned, or if they are not known.
+    pub async fn kinds_before_pruning(&self) -> Result<Option<&BTreeSet<String>>> {
+        if self.life().pruned.is_empty() {
+            return Ok(None);
+        }
         let read = || async { self.stored_findings().await.map(|findings| findings.kinds) };
         match self.earlier_kinds.get_or_try_init(read).await {
-            Err(error) if error.code == Code::Corrupt => Ok(true),
-            earlier => Ok(earlier?.as_ref().is_none_or(|earlier| earlier.contains(kind))),
+            Err(error) if error.code == Code::Corrupt => Ok(None),
+            earlier => Ok(earlier?.as_ref()),
         }
     }
 

@@ -1,10 +1,13 @@
 //! No bug is called old, new or returned without proof.
 
+use std::ops::Range;
+
 use rootline_engine::Node;
 use rootline_protocol::{
-    BugsQuery, COPIED_IDS, Code, CopiedIds, Event, Payloads, Rule, Status, Trees, Trend,
+    BugsQuery, COPIED_IDS, Code, CopiedIds, Event, NodeId, Payloads, Rule, Status, Trees, Trend,
 };
 use rootline_sim::layout::Object;
+use rootline_sim::workload::fall_silent;
 use rootline_sim::{Tree, persist};
 
 use crate::bugs::{against, crash, with_tables};
@@ -142,5 +145,89 @@ fn a_copied_crash_is_no_return_and_hides_none() {
             pen.send(id..id + 1).await;
             assert_eq!(statuses(&kept, None).await, [status, "returned"]);
         }
+    });
+}
+
+/// As `copy-paths` records them.
+async fn record_copies(tree: &Tree, records: &'static str, ids: Range<NodeId>) {
+    let (name, records) = (tree.name, Tree::create(&tree.cluster, records, 1).await);
+    let mut pen = Pen::open(&records, "query-0").await;
+    let origin = tree.cluster.call("query-0", move |node| async move { node.incarnation(name).await }).await;
+    let (key, body, mut payload) =
+        (format!("{:016x}", origin.unwrap()), CopiedIds(ids).to_string(), Payloads::default());
+    payload.push(Some(&key), [Event { kind: COPIED_IDS, time: None, body: body.as_bytes() }]);
+    let id = records.model.lock().add(pen.stream, None, payload);
+    pen.send(id..id + 1).await;
+}
+
+#[test]
+fn only_a_node_that_has_run_gives_the_time_of_a_fix() {
+    stories(0..1, |world| async move {
+        let (monday, mut pen) = with_tables(&world, 1).await;
+        pen.write_alike(1, None, b"early").await;
+        let sunday = night(&monday.cluster, "main-0", &["lost write"]).await;
+        pen.write_alike(1, None, b"late").await;
+        wait(1.0).await;
+        let tuesday = night(&monday.cluster, "main-2", &["lost write"]).await;
+        let check = async |after: &str| {
+            mark(&monday, "lost write at N", Status::Fixed, None).await.unwrap();
+            let found = [statuses(&sunday, None).await, statuses(&tuesday, None).await];
+            assert_eq!(found, [["fixed"], ["returned"]], "after {after}");
+        };
+        let mut idle = Pen::open(&monday, "query-0").await;
+        check("a stream without nodes").await;
+        let copy = crash(&mut idle, 1, "torn page").await;
+        record_copies(&monday, "main--rootline-copies", copy..copy + 1).await;
+        check("a copy").await;
+        fall_silent(&monday.cluster).await;
+        check("merges").await;
+        monday.close().await;
+        check("a closing").await;
+        monday.run_pruning(&keep("log"), false).await.unwrap();
+        check("a pruning").await;
+    });
+}
+
+#[test]
+fn a_copy_is_no_return_after_a_pruning_and_a_mark_through_it_hides_none() {
+    for (has_own_node, kept, status) in
+        [(false, "log", "fixed"), (true, "verdict", "fixed"), (true, "log", "returned")]
+    {
+        stories(0..1, |world| async move {
+            let (copies, mut pen) = with_tables(&world, 1).await;
+            let monday = night(&copies.cluster, "main-1", &["lost write"]).await;
+            mark(&monday, "lost write at N", Status::Fixed, None).await.unwrap();
+            let tuesday = night(&copies.cluster, "main-2", &["lost write"]).await;
+            let root = pen.write_alike(1, None, b"kept").await;
+            let last = crash(&mut pen, 3, "lost write").await + 3;
+            let mut verdict = Payloads::default();
+            verdict.push(None, [Event { kind: "verdict", time: None, body: b"bad" }]);
+            copies.model.lock().add(pen.stream, pen.tip, verdict);
+            pen.send(last..last + 1).await;
+            if has_own_node {
+                Pen::open(&copies, "query-0").await.write_alike(1, None, b"own").await;
+            }
+            // The copy has stopped early.
+            record_copies(&copies, "main--rootline-copies", root..last + 2).await;
+            copies.close().await;
+            copies.run_pruning(&keep(kept), false).await.unwrap();
+            assert_eq!(statuses(&copies, None).await, [status], "with {kept} kept");
+
+            mark(&copies, "lost write at N", Status::Fixed, None).await.unwrap();
+            for (tree, status) in [(&copies, "fixed"), (&monday, "fixed"), (&tuesday, "returned")] {
+                assert_eq!(statuses(tree, None).await, [status], "{} with {kept} kept", tree.name);
+            }
+        });
+    }
+}
+
+#[test]
+fn a_misspelled_kind_is_told_from_one_that_a_pruning_has_removed() {
+    stories(0..1, |world| async move {
+        let cluster = &with_tables(&world, 1).await.0.cluster;
+        let tree = pruned_night(cluster, "web-1", &["lost write"]).await;
+        let query = BugsQuery { kinds: ["crashes".into()].into(), ..BugsQuery::default() };
+        let ask = |node: Node| async move { node.bugs("web-1", query, &Trees::All).await };
+        assert_eq!(tree.cluster.call("query-0", ask).await.unwrap().unknown_kinds["crashes"], ["crash"]);
     });
 }

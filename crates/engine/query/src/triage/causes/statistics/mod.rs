@@ -6,6 +6,7 @@
 
 #[cfg(test)]
 mod campaign;
+mod earlier;
 mod history;
 mod pattern;
 mod ranking;

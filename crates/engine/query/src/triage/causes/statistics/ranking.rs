@@ -7,9 +7,10 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 
+use super::earlier::Earlier;
 use super::history::{Evidence, History, Trail, Vocabulary};
 use super::pattern::{Combination, MOST_FAULTS, Pattern, SPANS, Spans, WINDOWS};
-use super::scoring::{Study, compare};
+use super::scoring::Study;
 
 /// The cost of any claim, with its choice of a window.
 const CLAIM_COST: f64 = 5.0;
@@ -18,7 +19,7 @@ const DETAIL_COST: f64 = 1.5;
 /// In its place, for a change to a pattern that holds already.
 const REFINEMENT_COST: f64 = 4.0;
 /// What a pattern that is chosen already must show against other controls.
-const CONFIRMATION_COST: f64 = 4.0;
+pub(super) const CONFIRMATION_COST: f64 = 4.0;
 /// Crashes are late if over this share have their faults in the older half of their histories.
 const LATE_SHARE: f64 = 0.25;
 /// Fewer crashes than this cannot show that a part of a known cause is enough.
@@ -73,13 +74,26 @@ pub fn rank(evidence: &Evidence) -> Vec<Association> {
     if search.come_at_ends(&search.studies(&crashes, controls)) {
         controls.swap(0, 1);
     }
-    while search.found.len() < MOST_ROUNDS
-        && let Some(pattern) = search.next(&search.studies(&crashes, controls))
-    {
-        search.found.push(pattern);
+    let spans = search.spans;
+    search.run(&crashes, controls);
+    let mut causes = search.describe(&crashes, controls[0]);
+    if !causes.is_empty() && !evidence.earlier_crashes.is_empty() {
+        let (earlier, _) = search.vocabulary.trails_of_crashes(&evidence.earlier_crashes);
+        let ancestors = evidence.earlier_crashes.iter().filter_map(History::older_half).collect_vec();
+        let (found, ancestors) =
+            (std::mem::take(&mut search.found), search.vocabulary.trails(&ancestors, &none));
+        search.run(&earlier, [controls[0], controls[1], &ancestors]);
+        let rivals = [&found[..], &search.found].concat();
+        let earlier = Earlier { crashes: &earlier, controls: controls[0], rivals: &rivals, spans };
+        for cause in &mut causes {
+            let names = |pattern: &Pattern| {
+                pattern.combination.names.iter().map(|&name| search.vocabulary.names[name]).sorted()
+            };
+            let own = found.iter().filter(|pattern| names(pattern).eq(cause.names.iter().copied().sorted()));
+            cause.is_in_earlier = earlier.is_predicted_by(&own.collect_vec());
+        }
     }
-    let earlier = search.vocabulary.trails(&evidence.earlier_crashes, &none);
-    search.describe(&crashes, controls[0], &earlier)
+    causes
 }
 
 struct Search {
@@ -112,6 +126,14 @@ fn agrees(main: &Study, other: &Study, pattern: &Pattern) -> bool {
 }
 
 impl Search {
+    fn run(&mut self, crashes: &[Trail], controls: [&[Trail]; 3]) {
+        while self.found.len() < MOST_ROUNDS
+            && let Some(pattern) = self.next(&self.studies(crashes, controls))
+        {
+            self.found.push(pattern);
+        }
+    }
+
     fn studies<'a>(&self, crashes: &'a [Trail], controls: [&'a [Trail]; 3]) -> Studies<'a> {
         controls.map(|controls| Study::new(self.unexplained(crashes), self.unexplained(controls), self.spans))
     }
@@ -250,10 +272,9 @@ impl Search {
     }
 
     /// Patterns with the same faults make one cause.
-    fn describe(&self, crashes: &[Trail], nodes: &[Trail], earlier: &[Trail]) -> Vec<Association> {
+    fn describe(&self, crashes: &[Trail], nodes: &[Trail]) -> Vec<Association> {
         let study = Study::new(crashes.iter().collect(), nodes, self.spans);
         let (mut rest, mut causes) = ((0..crashes.len()).collect_vec(), Vec::new());
-        let mut earlier = earlier.iter().collect_vec();
         let names = |pattern: &Pattern| pattern.combination.names.iter().copied().sorted().collect_vec();
         for first in self.found.iter().unique_by(|pattern| names(pattern)) {
             let alike = self.found.iter().filter(|other| names(other) == names(first)).collect_vec();
@@ -274,8 +295,6 @@ impl Search {
                 .max();
             let base_rate =
                 study.controls.only(|trail| find(trail).is_some()).size() / study.controls.size().max(1.0);
-            let in_earlier = earlier.extract_if(.., |trail| find(trail).is_some()).count() as f64;
-            let controls = [base_rate, 1.0 - base_rate].map(|share| share * study.controls.size());
             let is_ordered = alike.iter().all(|other| {
                 other.combination.is_ordered && other.combination.names == first.combination.names
             });
@@ -292,8 +311,7 @@ impl Search {
                     .count(),
                 crashes: explained,
                 base_rate,
-                is_in_earlier: (in_earlier > 0.0 && earlier.is_empty())
-                    || compare([in_earlier, earlier.len() as f64], controls) >= CONFIRMATION_COST,
+                is_in_earlier: false,
             });
         }
         causes.sort_by_key(|cause| std::cmp::Reverse(cause.crashes.len()));

@@ -165,7 +165,7 @@ fn weights(crashes: &[&Trail], controls: &[&Trail]) -> Vec<f64> {
 }
 
 /// Each argument counts those with the pattern and those without. It is 0 unless the crashes have it far more often.
-pub fn compare(crashes: [f64; 2], controls: [f64; 2]) -> f64 {
+fn compare(crashes: [f64; 2], controls: [f64; 2]) -> f64 {
     if crashes[0] * controls[1] <= LEAST_ODDS_RATIO * crashes[1] * controls[0] {
         return 0.0;
     }

@@ -118,6 +118,39 @@ fn a_cause_is_new_if_the_earlier_crashes_lack_it() {
 }
 
 #[test]
+fn a_cause_that_shares_a_fault_with_an_old_one_is_new() {
+    let (mut told, mut wrong) = (0, Vec::new());
+    for (search, seed) in
+        iproduct!([Search::Root, Search::AnyNode, Search::Deepest], 0..4).map(|each| each.0).zip(980_000..)
+    {
+        let mut campaign = Campaign::run(seed, search, Bug::OneAndOneOfTwo, 150);
+        let truth = campaign.truth();
+        let [old, new] = [0, 1].map(|trigger| {
+            campaign.crashes.iter().filter(|crash| crash.1 == trigger).map(|crash| crash.0).collect_vec()
+        });
+        let both = old.iter().interleave(&new).copied().collect_vec();
+        // The old cause is still there, is gone, has shown few crashes, or had the other for company.
+        for (case, (now, before)) in
+            [(&both, &old[..]), (&new, &old), (&both, &old[..old.len().min(8)]), (&both, &both)]
+                .into_iter()
+                .enumerate()
+        {
+            let earlier_crashes = campaign.evidence(before).crashes;
+            for cause in rank(&Evidence { earlier_crashes, ..campaign.evidence(now) }) {
+                let Some(trigger) = truth.iter().position(|planted| planted.0 == names(&cause)) else {
+                    continue;
+                };
+                told += 1;
+                wrong.extend(
+                    (cause.is_in_earlier != (trigger == 0 || case == 3)).then_some((seed, case, trigger)),
+                );
+            }
+        }
+    }
+    assert!(told >= 60 && wrong.is_empty(), "of {told}: {wrong:?}");
+}
+
+#[test]
 fn too_little_data_gives_no_cause() {
     let bare = || vec![History::default(); 40];
     let some = evidence(&mut Campaign::run(950_000, Search::Root, Bug::OneFault, 60));

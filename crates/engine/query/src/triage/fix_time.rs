@@ -1,0 +1,104 @@
+//! The **time of a fix** is when the marked campaign last ran without it. Any later crash is a return.
+//!
+//! Only a node that has run gives that time. The commit of a copy says nothing about when its original ran, and a commit
+//! that opens or seals a stream has no node at all.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use futures::future::try_join_all;
+use rangemap::RangeSet;
+use rootline_macros::boxed;
+use rootline_protocol::{NodeId, Result, Signature, Status};
+
+use super::scan::FILES_IN_FLIGHT;
+use super::{Grouping, Triage};
+use crate::base::{Trace, id};
+use crate::catalog::{Catalog, Cut, Tree};
+use crate::format::bug_table::Summary;
+use crate::format::project::StoredMark;
+use crate::lsm::{FileBlocks, Region};
+use crate::query::across::all_blocks;
+
+/// The search for the last node goes back by so many times more slots with each step.
+const WIDENING: u64 = 8;
+const HEAD_READS_IN_FLIGHT: usize = 8;
+
+/// A bug that is being marked as fixed.
+pub struct Fix<'a> {
+    /// The marked tree's bugs, and those of them that the mark is on.
+    pub summary: &'a Summary,
+    pub heirs: BTreeSet<Signature>,
+    /// The marks that it takes the place of, latest last.
+    pub replaced: Vec<&'a StoredMark>,
+}
+
+impl Triage {
+    /// It is 0 if neither the tree nor an earlier mark shows a time, so that every crash that has run is a return.
+    #[boxed]
+    pub(super) async fn time_of_fix(
+        self: &Arc<Self>,
+        catalog: &Arc<Catalog>,
+        tree: &Arc<Tree>,
+        kinds: &BTreeSet<String>,
+        Fix { summary, heirs, replaced }: Fix<'_>,
+    ) -> Result<u64> {
+        let fixes = replaced.iter().filter(|mark| mark.status == Status::Fixed);
+        let last_fixes = BTreeMap::from_iter(fixes.map(|mark| (mark.signature, mark.fixed_after_ms)));
+        let so_far = last_fixes.into_values().min().unwrap_or(0);
+
+        let copied = self.copied_ids(catalog, tree).await?;
+        let newest = |summary: &Summary| {
+            let crashes = heirs.iter().filter_map(|heir| summary.groups.get(heir)).map(|bug| bug.newest);
+            crashes.max_by_key(|crash| crash.ms)
+        };
+        match newest(summary) {
+            None => Ok(last_run_ms(tree, &copied).await?.unwrap_or(so_far)),
+            Some(crash) if !copied.contains(&crash.id) => Ok(crash.ms),
+            Some(_) => {
+                let grouping = Grouping { skipped: copied, ..Grouping::of(tree, kinds).await? };
+                let own = self.count(tree, &grouping).await?.summary;
+                Ok(newest(&own).map_or(so_far, |crash| crash.ms.max(so_far)))
+            }
+        }
+    }
+}
+
+/// When the tree's last node that is no copy was committed. If a pruning has removed that, the time is earlier.
+async fn last_run_ms(tree: &Tree, copied: &RangeSet<NodeId>) -> Result<Option<u64>> {
+    let regions = tree.snapshot(&Trace::default()).await?.cut.regions_since(&Cut::default(), tree);
+    let lasts = try_join_all(regions.into_iter().map(|region| last_run_in(region, copied))).await?;
+    let life = tree.life();
+    let has_run = copied.is_empty() && life.pruned.first().is_some_and(|first| first.sizes.nodes_before > 0);
+    Ok(lasts.into_iter().flatten().max().or(life.created_ms.filter(|_| has_run)))
+}
+
+async fn last_run_in(mut rest: Region, copied: &RangeSet<NodeId>) -> Result<Option<u64>> {
+    let (all_slots, mut width) = (rest.slots.clone(), 1);
+    while !rest.slots.is_empty() {
+        let start = rest.slots.end.saturating_sub(width);
+        let files =
+            all_blocks(vec![Region { slots: start..rest.slots.end, ..rest.clone() }], None, FILES_IN_FLIGHT);
+        let last_in = |mut blocks: FileBlocks| {
+            // A merged file also has earlier slots, which need not be read again.
+            blocks.slots = all_slots.clone();
+            last_run_of(blocks, copied)
+        };
+        let lasts: Vec<_> =
+            files.map_ok(last_in).try_buffer_unordered(HEAD_READS_IN_FLIGHT).try_collect().await?;
+        if let Some(last) = lasts.into_iter().flatten().max() {
+            return Ok(Some(last));
+        }
+        (rest.slots.end, width) = (start, width.saturating_mul(WIDENING));
+    }
+    Ok(None)
+}
+
+/// A stream's nodes are committed in order, so only the last of each is read.
+async fn last_run_of(mut blocks: FileBlocks, copied: &RangeSet<NodeId>) -> Result<Option<u64>> {
+    let own = blocks.wanted.iter().filter_map(|(entry, ids)| Some((*entry, copied.gaps(ids).last()?)));
+    let by_stream = BTreeMap::from_iter(own.map(|(entry, ids)| (id::stream_start(ids.start), (entry, ids))));
+    blocks.wanted = by_stream.into_values().collect();
+    Ok(blocks.heads().await?.iter().flat_map(|head| &head.nodes).map(|(_, stamp)| stamp.ms).max())
+}
