@@ -76,6 +76,30 @@ def test_kinds_that_are_chosen_on_another_tab_hold_for_the_bugs(visit: Visit, co
     expect(page.locator(".results h2")).to_have_text("40 crashes, 1 bug, 1 new")
 
 
+@pytest.mark.parametrize(
+    ("kinds", "totals"), [("", "40 crashes, 1 bug, 0 new"), ("&kinds=@crash", "80 crashes, 2 bugs, 1 new")]
+)
+@pytest.mark.parametrize(
+    "clicks",
+    [
+        ["#tab-groups", ".group:has-text('overflow') .amount a"],
+        ["#tab-groups", ".group:has-text('overflow') .amount a", "#tab-groups", "#tab-sql"],
+        ["#tab-search", "button:text-is('Clear')"],
+        ["#tab-sql", "#tab-search"],
+    ],
+    ids=" ".join,
+)
+def test_only_a_choice_of_kinds_changes_what_is_compared(
+    visit: Visit, compared: str, kinds: str, totals: str, clicks: list[str]
+) -> None:
+    page = visit(compared + kinds)
+    expect(page.locator(".results h2")).to_have_text(totals)
+    for target in [*clicks, "#tab-bugs"]:
+        page.locator(target).click()
+        page.reload()
+    expect(page.locator(".results h2")).to_have_text(totals)
+
+
 def offered(page: Page) -> list[str]:
     return shlex.split(page.inner_text(".kinds-shown code"))[1:]
 
@@ -105,6 +129,32 @@ def test_crashes_that_a_pruning_has_removed_are_not_said_to_be_none(
         page = visit(f"{earlier.name}/{view}")
         page.reload()
         expect(page.locator(".empty strong")).to_have_text("A pruning has removed the crashes")
+
+
+def test_a_kind_that_the_offered_command_leaves_out_is_named(visit: Visit, client: rootline.Client) -> None:
+    earlier, later = (campaign(client, OLD, NEW) for _ in range(2))
+    for tree in (earlier, later):
+        append(tree, ("assert_failed", "term"))
+    prune(client, earlier, "crash,panic")
+    page = visit(f"{later.name}/bugs?against={earlier.name}&kinds=@crash")
+    expect(page.locator(".results h2")).to_have_text("81 crashes, 3 bugs, 0 new, 1 not compared")
+    expect(page.locator(".kinds-shown")).to_contain_text("It also counts assert_failed")
+
+
+def test_an_empty_list_of_a_pruned_tree_says_why_it_is_empty(visit: Visit, client: rootline.Client) -> None:
+    crashed, panicked = campaign(client, OLD), campaign(client, NEW)
+    for tree in (crashed, panicked):
+        prune(client, tree, "pass")
+    removed = "A pruning has removed the crashes"
+    page = visit(f"{crashed.name}/bugs")
+    page.locator(".bug .amount a").click()
+    expect(page.locator(".empty strong")).to_have_text(removed)
+    visit(f"{crashed.name}?kinds=crash").reload()
+    expect(page.locator(".empty strong")).to_have_text(removed)
+    visit(f"{crashed.name}?regex=leaders").reload()
+    expect(page.locator(".empty p")).to_have_text("Only the nodes that a pruning has left were searched.")
+    visit(f"{panicked.name}/bugs?against={crashed.name}")
+    expect(page.locator(".results h2")).to_have_text(removed)
 
 
 @pytest.mark.parametrize("query", ["", "?crash=@crash", "?crash=panic&pass=log"])

@@ -84,9 +84,10 @@ export const diffLink = (tree, a, b, values) => linkWithin(tree, `/diff/${a}/${b
 /** The current address with some parameters changed. An empty value removes one. */
 export function changedLink(values) {
   const [place, params] = splitAddress();
-  // Kinds that the user chooses on one tab replace those that any tab had before.
-  const isChoice = "kinds" in values && ["groups", "search"].includes(readRoute().view);
-  const replaced = isChoice && { implied: null, bug_kinds: null };
+  const hasKinds = "kinds" in values && ["groups", "search"].includes(readRoute().view);
+  // Kinds that the user chooses become those of the bugs too. A link's kinds do not, nor does a filter that is cleared.
+  const isChoice = hasKinds && values.kinds !== null && String(values.kinds) !== (params.get("kinds") ?? "");
+  const replaced = { ...(hasKinds && { implied: null }), ...(isChoice && { bug_kinds: values.kinds }) };
   return link(place, { ...Object.fromEntries(params), ...replaced, ...values });
 }
 
@@ -95,6 +96,15 @@ export function go(address) {
   if (new URL(address, location).href !== location.href) return void (location.hash = address);
   visits.delete(history.state?.visit);
   dispatchEvent(new HashChangeEvent("hashchange"));
+}
+
+/** Adds a changed address to the history without building the view again. Returns what is `kept` for it, which is empty. */
+export function advance(values) {
+  const address = new URL(changedLink(values), location);
+  if (address.hash === location.hash) visits.delete(history.state?.visit);
+  else history.pushState(null, "", address);
+  shown = location.hash;
+  return currentVisit();
 }
 
 /** Notes a change in the address without building the view again or adding to the history. */

@@ -5,6 +5,7 @@ import { copy, h, shortId } from "./dom.js";
 import { bugsLink, enterRoute, forgetVisits } from "./links.js";
 import { showCompareTray } from "./parts/compare.js";
 import { emptyState, errorNotice, waiting } from "./parts/notices.js";
+import { warnIfDue } from "./tree/due.js";
 import { identify, isIdentified, watchIdentity } from "./tree/identity.js";
 import { bugsView } from "./views/bugs.js";
 import { causesView } from "./views/causes.js";
@@ -69,6 +70,7 @@ function showAnew() {
 /** A view draws its controls before it first waits. So the one in use has the focus again before the next key. */
 async function build(route, signal) {
   if (route.tree) watchIdentity(route.tree, showAnew, signal);
+  warnIfDue(route.tree, signal);
   const { id, selectionStart, selectionEnd, selectionDirection } = document.activeElement;
   const root = h("div", { class: `view ${route.view}-view` });
   const built = (VIEWS[route.view] ?? unknownView)(root, route, signal);

@@ -115,12 +115,14 @@ function parse(text) {
   });
 }
 
-/** In an answer to SQL, any whole number may be that long. */
+/** In an answer to SQL, any whole number or decimal may be that long. */
 function parseAnswer(text) {
-  if (!/[[,:]-?\d{16}/.test(text)) return JSON.parse(text);
-  return JSON.parse(text, (_, value, context) =>
-    Number.isInteger(value) && !Number.isSafeInteger(value) ? (context?.source ?? `≈${value}`) : value,
-  );
+  if (!/[[,:]-?[\d.]{16}/.test(text)) return JSON.parse(text);
+  return JSON.parse(text, (_, value, context) => {
+    if (typeof value !== "number") return value;
+    if (context) return context.source === String(value) && Math.abs(value) < 2 ** 53 ? value : context.source;
+    return Number.isInteger(value) && !Number.isSafeInteger(value) ? `≈${value}` : value;
+  });
 }
 
 export async function isHealthy() {

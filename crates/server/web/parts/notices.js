@@ -1,6 +1,6 @@
 // What is shown in place of content: errors, empty states and waiting.
 
-import { h, pause, visible } from "../dom.js";
+import { h, pause, visible, visibleLines } from "../dom.js";
 import { splitKinds } from "../filter.js";
 import { changedLink } from "../links.js";
 import { isHealthy } from "../request.js";
@@ -27,7 +27,7 @@ export function errorNotice(error, retry) {
     "div",
     { class: "notice error", role: "alert" },
     h("strong", {}, TITLES[error.code] ?? "Something went wrong"),
-    h("span", {}, visible(error.message)),
+    h("span", { class: "lines" }, visibleLines(error.message)),
     error.code === "unknown_tree" && h("a", { href: "#/" }, "See all trees"),
     !isFinal && h("button", { onclick: retry }, "Try again"),
   );
@@ -88,12 +88,13 @@ export const someKinds = (kinds) =>
 
 const shellWord = (text) => (/^[\w@,.:/+-]+$/.test(text) ? text : `'${text.replaceAll("'", "'\\''")}'`);
 
-/** For kinds that the server has chosen. The command gets those of the `options` that are set. */
-export function sameCommand(kinds, words, options) {
+/** For kinds that the server has chosen. The command gets those of the `options` that are set, and lacks the `further` kinds. */
+export function sameCommand(kinds, words, options, further = []) {
   const given = Object.entries(options).filter(([, value]) => String(value ?? ""));
   const all = ["rootline", ...words, ...given.flatMap(([name, value]) => [`--${name}`, String(value)])];
   const command = h("code", {}, visible(all.map(shellWord).join(" ")));
-  return h("p", { class: "muted kinds-shown" }, `This counts the kinds ${someKinds(kinds)}, as `, command, " does.");
+  const more = further.length > 0 && ` It also counts ${someKinds(further)}, which that command leaves out.`;
+  return h("p", { class: "muted kinds-shown" }, `This counts the kinds ${someKinds(kinds)}, as `, command, " does.", more);
 }
 
 export const uncomparedNotice = (against, kinds) =>

@@ -12,9 +12,10 @@ export function saveButton({ name, what, description, pages }, leaving) {
   const status = h("p", { role: "status" });
   let saving = new AbortController();
   let running = 0;
-  // A save goes on when its view is left, and tells of itself at the foot of the page.
+  // A save goes on when its view is left, and tells of itself at the foot of the page. So does a failure that is on the
+  // screen, since what has caused it may also end the view.
   leaving.addEventListener("abort", () => {
-    if (running === 0) return;
+    if (running === 0 && !status.querySelector(".problem")?.checkVisibility()) return;
     const close = () => {
       saving.abort();
       line.remove();

@@ -2,19 +2,8 @@
 
 import { describeTree } from "../api.js";
 import { form, h, put, shortId } from "../dom.js";
-import { filterValues, hasSelection, SELECTION, typedKinds } from "../filter.js";
-import {
-  bugChoice,
-  bugsLink,
-  causesLink,
-  changedLink,
-  go,
-  groupsLink,
-  pathLink,
-  remember,
-  sqlLink,
-  treeLink,
-} from "../links.js";
+import { hasSelection, SELECTION, typedKinds } from "../filter.js";
+import { causesLink, changedLink, go, pathLink, remember, treeLink } from "../links.js";
 import { filterBar } from "../parts/filter-bar.js";
 import { ALL_CRASHES, bugKinds, outcomeKinds, spelledOut } from "../parts/kinds.js";
 import { afterClick } from "../parts/pointer.js";
@@ -23,6 +12,7 @@ import { field, popoverButton } from "../parts/popover.js";
 import { boxText, fromBox } from "../parts/text-box.js";
 import { treeFacts } from "../parts/tree-facts.js";
 import { keepVerdictsFresh } from "../parts/verdicts.js";
+import { showTabs, tabList } from "./tabs.js";
 
 const DESCRIBE_EVERY_MS = 2_000;
 /** A new filter starts a new list. */
@@ -38,7 +28,7 @@ export class TreeHead {
   #kinds;
   #saysNoNodes = false;
   #facts = h("span", { class: "facts" });
-  #tabs = h("nav", { class: "tabs", "aria-label": "Views of the tree" });
+  #tabs = tabList();
   #follow = h("button", { class: "follow", title: "Show new matches as they are appended" }, "Follow");
 
   constructor(root, route, signal) {
@@ -123,26 +113,9 @@ export class TreeHead {
 
   #showTabs() {
     const { view, tree, filter, params } = this.#route;
-    const follow = this.#isFollowing ? 1 : null;
-    const values = { ...filterValues(filter), follow };
-    // Nodes must name the kinds that By message chose by itself. `implied` has the way back leave them open again.
     const isImplied = ["", ALL_CRASHES].includes(String(filter.kinds)) || this.isOfAllCrashes;
-    const chosen = isImplied ? null : this.#kinds;
-    const tabs = [
-      ["bugs", "Bugs", bugsLink(tree, { follow, ...(bugChoice(tree).kinds.length === 0 && { kinds: chosen }) })],
-      ["groups", "By message", groupsLink(tree, { ...values, kinds: chosen })],
-      [
-        "search",
-        "Nodes",
-        treeLink(tree, { ...values, kinds: this.#kinds, implied: isImplied ? this.#kinds : null }),
-      ],
-      ["sql", "SQL", sqlLink(tree)],
-    ];
-    tabs.forEach(([name, label, href], at) => {
-      const isCurrent = name === view && !params.has("key");
-      const tab = h("a", { id: `tab-${name}`, "aria-current": isCurrent && "page" }, label);
-      (this.#tabs.children[at] ?? this.#tabs.appendChild(tab)).href = href;
-    });
+    const [current, follow] = [params.has("key") ? null : view, this.#isFollowing ? 1 : null];
+    showTabs(this.#tabs, { tree, current, filter: { ...filter, kinds: this.#kinds }, isImplied, follow });
   }
 }
 

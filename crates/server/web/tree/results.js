@@ -1,10 +1,11 @@
 // What the lists of a tree's nodes and groups have in common.
 
+import { lastDescription } from "../api.js";
 import { h, visible } from "../dom.js";
 import { filterValues, hasSelection, hasText, isFiltered } from "../filter.js";
 import { go, pathLink, treeLink } from "../links.js";
 import { compareButton } from "../parts/compare.js";
-import { soundsLikeCrash } from "../parts/kinds.js";
+import { isThinned, soundsLikeCrash } from "../parts/kinds.js";
 import { nodeRow } from "../parts/node-row.js";
 import { emptyState } from "../parts/notices.js";
 import { verdicts } from "../parts/verdicts.js";
@@ -46,23 +47,39 @@ export function kindsSearched(tree, filter) {
   );
 }
 
+const isOpen = (tree) => lastDescription(tree)?.state === "open";
+
 export function nothingFound(tree, filter) {
-  if (!isFiltered(filter))
-    return emptyState("This tree has no events yet", "They show here as soon as an append is acknowledged.");
+  const { kinds, signature, ...others } = filter;
+  const description = lastDescription(tree);
+  const thinned = description ? kinds.filter((kind) => isThinned(description, kind)) : [];
+  if (thinned.some((kind) => signature || description.meanings.crash.includes(kind)) && !isFiltered(others))
+    return removedCrashes(tree);
+  const isPartial = thinned.length > 0 || (kinds.length === 0 && Boolean(description?.pruned));
+  if (!isFiltered(filter) && !isPartial)
+    return isOpen(tree)
+      ? emptyState("This tree has no events yet", "They show here as soon as an append is acknowledged.")
+      : emptyState("This tree has no events");
+  const searched = isPartial
+    ? "Only the nodes that a pruning has left were searched. "
+    : !hasSelection(filter) && "The whole tree was searched. ";
   const advice = filter.contains
     ? "Text must match exactly, also in upper and lower case."
-    : `${hasSelection(filter) ? "" : "The whole tree was searched. "}A match shows here as soon as it is appended.`;
+    : [searched, isOpen(tree) && "A match shows here as soon as it is appended."];
   return emptyState("No event matches", kindsSearched(tree, filter) ?? advice);
 }
 
+export const REMOVED_CRASHES = "A pruning has removed the crashes";
+
 export const removedCrashes = (tree) =>
-  emptyState("A pruning has removed the crashes", h("a", { href: treeLink(tree) }, "List the nodes that are left"));
+  emptyState(REMOVED_CRASHES, h("a", { href: treeLink(tree) }, "List the nodes that are left"));
 
 /** A crash is told only by its kind's name, so among other events there may be some. */
 export function noCrashes(tree, hasEvents) {
   return emptyState(
     hasEvents ? "No kind of event is named like a crash" : "No crashes so far",
-    "Events of a kind like crash, panic or error show here as soon as they are appended. If runs fail with another kind, choose it above. Or ",
+    isOpen(tree) && "Events of a kind like crash, panic or error show here as soon as they are appended. ",
+    "If runs fail with another kind, choose it above. Or ",
     h("a", { href: treeLink(tree) }, "list the tree's nodes"),
     ".",
   );

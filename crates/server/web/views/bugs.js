@@ -18,7 +18,7 @@ import {
 import { afterClick } from "../parts/pointer.js";
 import { TreeHead } from "../tree/head.js";
 import { ListPlace, PAGE_ROWS } from "../tree/place.js";
-import { noCrashes, nothingFound, removedCrashes } from "../tree/results.js";
+import { noCrashes, nothingFound, REMOVED_CRASHES, removedCrashes } from "../tree/results.js";
 
 /** Marks, rules and the earlier tree change with no sign in this tree's description. */
 const RELOAD_EVERY_MS = 8_000;
@@ -103,8 +103,9 @@ class Bugs {
 
   #whichKinds() {
     const { tree, filter, query } = this;
+    const { kinds, uncompared_kinds } = this.#found;
     if (String(query.kinds) === ALL_CRASHES)
-      return this.#found.kinds.length > 1 && sameCommand(this.#found.kinds, ["bugs", tree], query);
+      return kinds.length > 1 && sameCommand(kinds, ["bugs", tree], query, uncompared_kinds);
     const others = otherCrashes(this.#description);
     if (!["", "crash"].includes(String(filter.kinds)) || others.length === 0) return null;
     const all = h("a", { href: changedLink({ kinds: ALL_CRASHES }) }, "Count them too");
@@ -128,14 +129,20 @@ class Bugs {
     const fresh = this.query.against ? `, ${number(new_bugs + marked)} new${marked ? `, ${number(marked)} of them marked` : ""}` : "";
     const uncompared = uncompared_bugs > 0 ? `, ${number(uncompared_bugs)} not compared` : "";
     const { counted, group } = wordsFor(this.#kinds);
-    this.#summary.textContent = `${counted(total)}, ${count(total_bugs, group)}${fresh}${uncompared}`;
+    const totals = `${counted(total)}, ${count(total_bugs, group)}${fresh}${uncompared}`;
+    this.#summary.textContent = this.#hasOnlyRemoved ? REMOVED_CRASHES : totals;
     this.#top.hidden = total === 0 && bugs.length === 0;
     put(this.#footer, this.#rest());
     this.place.restore();
   }
 
+  get #hasOnlyRemoved() {
+    const { total, removed_kinds } = this.#found;
+    return total === 0 && removed_kinds.some((kind) => this.#kinds.includes(kind));
+  }
+
   #rest() {
-    const { total, bugs, removed_kinds } = this.#found;
+    const { total, bugs } = this.#found;
     const showMore = () => {
       this.#wanted += PAGE_ROWS;
       this.#show();
@@ -144,7 +151,7 @@ class Bugs {
       return [`${number(this.#rows.size)} of ${number(bugs.length)}`, h("button", { onclick: showMore }, "Show more")];
     if (bugs.length > 0) return null;
     if (total > 0) return emptyState("Every bug is known or fixed");
-    if (removed_kinds.some((kind) => this.#kinds.includes(kind))) return removedCrashes(this.tree);
+    if (this.#hasOnlyRemoved) return removedCrashes(this.tree);
     const { kinds } = this.filter;
     if (kinds.length > 0 && !kinds.includes(ALL_CRASHES)) return nothingFound(this.tree, { kinds });
     return noCrashes(this.tree, this.#kinds.length === 0 && this.#description.nodes > 0);

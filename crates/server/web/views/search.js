@@ -26,7 +26,7 @@ export async function searchView(root, route, signal) {
   const search = new Search(results, head, route, signal);
   const described = search.describe();
   if (head.isOfAllCrashes) await described;
-  search.start();
+  search.start(described);
   await described;
 }
 
@@ -38,6 +38,7 @@ class Search {
   #arrivals;
   #size = new PageSize(SAVED_PER_PAGE);
   #kept;
+  #described;
   /** The `nodes` of one snapshot that are listed, how many were `skipped`, their `kinds` and the next `cursor`. */
   #found = null;
 
@@ -64,7 +65,9 @@ class Search {
     this.filter = { ...this.filter, kinds };
   }
 
-  start() {
+  /** What an empty list says depends on the tree, so it waits until that is `described`. */
+  start(described) {
+    this.#described = described;
     this.#found = this.#kept.found ??= { nodes: [], skipped: 0, kinds: this.filter.kinds, cursor: undefined };
     this.#warnOf(this.#kept.unknown);
     this.#loadUpTo(this.place.rows, this.place);
@@ -139,6 +142,7 @@ class Search {
         this.#showFound();
       }
       this.#showFound();
+      if (found.nodes.length === 0) await this.#described;
       this.#showFooter();
       this.place.restore();
     });

@@ -1,21 +1,44 @@
-// A box for one SQL query, and its answer as a table whose ids link to their paths.
+// A box for one SQL query, and its answer.
 
-import { askSql } from "../api.js";
-import { count, form, h, number, put, visible } from "../dom.js";
-import { bugsLink, go, groupsLink, pathLink, sqlLink, treeLink } from "../links.js";
-import { emptyState, loadInto, thinnedNotice } from "../parts/notices.js";
+import { askSql, describeTree } from "../api.js";
+import { form, h, put } from "../dom.js";
+import { advance } from "../links.js";
+import { loadInto } from "../parts/notices.js";
+import { answerParts } from "../sql/answer.js";
+import { draft, forgetEdit, noteEdit, noteRun } from "../sql/drafts.js";
+import { showTabs, tabList } from "../tree/tabs.js";
 
-const PAGE_ROWS = 200;
-const CELL_CHARACTERS = 2_000;
-const EXAMPLE = "SELECT kind, count(*) AS events FROM events GROUP BY kind ORDER BY events DESC";
+const main = document.getElementById("view");
+/** As the user has dragged it. */
+let boxHeight = "";
 
-export async function sqlView(root, { tree, params, kept }, signal) {
-  const query = params.get("q");
+export async function sqlView(root, { tree, params, filter, kept }, signal) {
+  let query = params.get("q");
   const box = h("textarea", { id: "sql", rows: 6, spellcheck: "false", "aria-label": "SQL query", required: true });
-  box.value = query ?? EXAMPLE;
+  [box.value, box.style.height] = [draft(tree, query), boxHeight];
+  box.addEventListener("input", () => noteEdit(tree, query, box.value));
+  signal.addEventListener("abort", () => (boxHeight = box.style.height));
+
+  let running = new AbortController();
+  let results = h("section", { hidden: true });
+  const run = (visit) => {
+    running.abort();
+    running = new AbortController();
+    noteRun(tree, query);
+    // An earlier run that ends late has only its own element to write to.
+    results.replaceWith((results = h("section", { class: "results card sql-results" })));
+    return showAnswer(results, tree, query, visit, AbortSignal.any([signal, running.signal]));
+  };
+  // The view is not built anew, since the box would lose its scroll position and what can be undone.
+  const submit = () => {
+    forgetEdit(tree, query);
+    query = box.value;
+    forgetEdit(tree, query);
+    run(advance({ q: query }));
+  };
   const editor = form(
     { class: "sql-box" },
-    () => go(sqlLink(tree, { q: box.value })),
+    submit,
     box,
     h(
       "div",
@@ -27,58 +50,28 @@ export async function sqlView(root, { tree, params, kept }, signal) {
   box.addEventListener("keydown", (event) => {
     if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) editor.requestSubmit();
   });
-  const results = h("section", { class: "results card sql-results", hidden: query === null });
-  root.append(h("header", { class: "view-head" }, h("h1", {}, tree)), tabs(tree), editor, results);
-  if (query === null) return;
-  await loadInto(results, "Running…", async () => {
-    kept.answer ??= await askSql(tree, query, signal);
-    put(results, answerParts(tree, kept.answer));
+  const isImplied = String(filter.kinds) === (params.get("implied") ?? "") || filter.kinds.length === 0;
+  const tabs = showTabs(tabList(), { tree, current: "sql", filter, isImplied, follow: params.get("follow") });
+  root.append(h("header", { class: "view-head" }, h("h1", {}, tree)), h("div", { class: "tab-row" }, tabs), editor, results);
+  await Promise.all([refuseIfAbsent(tree, signal), query !== null && run(kept)]);
+}
+
+/** A query says by itself what else is wrong. */
+const refuseIfAbsent = (tree, signal) =>
+  describeTree(tree, signal).catch((error) => {
+    if (error.code === "unknown_tree") throw error;
   });
-}
 
-function tabs(tree) {
-  const others = [
-    ["bugs", "Bugs", bugsLink(tree)],
-    ["groups", "By message", groupsLink(tree)],
-    ["search", "Nodes", treeLink(tree)],
-  ];
-  const links = others.map(([name, label, href]) => h("a", { id: `tab-${name}`, href }, label));
-  const own = h("a", { id: "tab-sql", href: sqlLink(tree), "aria-current": "page" }, "SQL");
-  return h("div", { class: "tab-row" }, h("nav", { class: "tabs", "aria-label": "Views of the tree" }, links, own));
-}
-
-function answerParts(tree, { columns, rows, thinned, unknown_kinds }) {
-  const notices = [thinned && thinnedNotice(), Object.entries(unknown_kinds).map(unknownKindNotice)];
-  if (rows.length === 0) return [notices, emptyState("No rows")];
-  const [body, footer] = [h("tbody"), h("footer")];
-  const showMore = () => {
-    const more = rows.slice(body.childElementCount, body.childElementCount + PAGE_ROWS);
-    body.append(...more.map((row) => h("tr", {}, columns.map((column, at) => cell(tree, column, row[at])))));
-    const shown = body.childElementCount;
-    if (shown === rows.length) put(footer, count(shown, "row"));
-    else put(footer, `${number(shown)} of ${count(rows.length, "row")}`, h("button", { onclick: showMore }, "Show more"));
-  };
-  showMore();
-  const heading = h("tr", {}, columns.map(({ name, type }) => h("th", { title: type }, visible(name))));
-  return [notices, h("div", { class: "sql-table", tabindex: 0 }, h("table", {}, h("thead", {}, heading), body)), footer];
-}
-
-function cell(tree, column, value) {
-  if (value === null) return h("td", { class: "muted" }, "null");
-  if (isId(column, value)) return h("td", {}, h("a", { href: pathLink(tree, value) }, value));
-  const text = typeof value === "object" ? JSON.stringify(value) : String(value);
-  return h("td", {}, visible(text.slice(0, CELL_CHARACTERS)), text.length > CELL_CHARACTERS && "…");
-}
-
-/** A row's number or rank has this type too, but is small. */
-const isId = ({ name, type }, value) =>
-  type === "UInt64" && (/(\b|_)(id|parent)\b/.test(name) || BigInt(value) >= 2n ** 32n);
-
-function unknownKindNotice([kind, nearest]) {
-  return h(
-    "div",
-    { class: "notice warning", role: "status" },
-    h("strong", {}, `This tree has no event of kind “${visible(kind)}”.`),
-    nearest.length > 0 && h("span", {}, `Did you mean ${nearest.map(visible).join(" or ")}?`),
-  );
+/** The `visit` keeps the answer and the user's place in it, for the way back. */
+function showAnswer(results, tree, query, visit, signal) {
+  return loadInto(results, "Running…", async () => {
+    visit.answer = await (visit.answer ?? askSql(tree, query, signal));
+    signal.throwIfAborted();
+    const place = (visit.place ??= {});
+    const table = put(results, answerParts(tree, visit.answer, place)).querySelector(".sql-table");
+    if (!table) return;
+    if ("top" in place) [main.scrollTop, table.scrollLeft] = [place.top, place.left];
+    const note = () => Object.assign(place, { top: main.scrollTop, left: table.scrollLeft });
+    signal.addEventListener("abort", note);
+  });
 }

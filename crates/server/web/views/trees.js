@@ -6,7 +6,7 @@ import { bugsLink, treeLink } from "../links.js";
 import { byInterest, chipFigure, kindClass, soundsLikeCrash } from "../parts/kinds.js";
 import { emptyState, loadInto, waiting } from "../parts/notices.js";
 import { keepPolling } from "../parts/polling.js";
-import { treeFacts } from "../parts/tree-facts.js";
+import { dueText, treeFacts } from "../parts/tree-facts.js";
 import { currentToken } from "../token.js";
 
 /** Describing a tree costs store reads, so a long list is shown a part at a time. */
@@ -89,7 +89,7 @@ function treeCard(tree, signal) {
   let [shown, changedAt, readAt] = [null, 0, 0];
   const read = async () => {
     const description = await describeTree(tree, signal);
-    const now = String([description.nodes, description.bytes, description.state, description.policy_due]);
+    const now = String([description.nodes, description.bytes, description.state, dueText(description)]);
     readAt = performance.now();
     if (shown === now) return;
     [shown, changedAt] = [now, readAt];
