@@ -7,8 +7,10 @@ use crate::NodeId;
 
 /// The kind of an event in a tree's [records of copies](crate::copies_tree). Its node's key is that tree's origin.
 pub const COPIED_IDS: &str = "copied-ids";
+/// The same for nodes that were born in a tree which the cluster lacked. They may have run elsewhere, or here long ago.
+pub const FOREIGN_IDS: &str = "foreign-ids";
 
-/// That event's body, `FIRST_ID NEXT_ID`: ids whose nodes were copied from a tree of the same cluster.
+/// The body of such an event, `FIRST_ID NEXT_ID`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CopiedIds(pub Range<NodeId>);
 

@@ -39,7 +39,7 @@ pub use append::{
 pub use bugs::{Bug, Bugs, BugsQuery, Mark, MarkQuery, Project, ProjectRevision, RuleList, Status, Trend};
 pub use causes::{Cause, CauseEvent, Causes, CausesQuery};
 pub use compact_batch::{BLOCK_BYTES, BLOCK_NODES, Received};
-pub use copied::{COPIED_IDS, CopiedIds};
+pub use copied::{COPIED_IDS, CopiedIds, FOREIGN_IDS};
 pub use error::{Code, Error, Result};
 pub use meanings::{ALL_CRASHES, ALL_FAULTS, Meaning, Meanings};
 pub use nodes::{Batch, NodeId, Rows};

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use rootline_client::Client;
 use rootline_protocol::identity::Incarnation;
-use rootline_protocol::{Batch, COPIED_IDS, Code, CopiedIds, Event, NodeId, PathQuery, copies_tree};
+use rootline_protocol::{Batch, Code, CopiedIds, Event, NodeId, PathQuery, copies_tree};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -38,9 +38,9 @@ pub struct Record {
     /// See [`old_records`].
     #[serde(skip)]
     pub is_old: bool,
-    /// The nodes that it sends from this cluster. They are written beside the record, for triage.
+    /// The nodes that it sends from other trees, by their kind. They are written beside the record, for triage.
     #[serde(skip)]
-    pub copied: Vec<CopiedIds>,
+    pub copied: Vec<(&'static str, CopiedIds)>,
 }
 
 impl Record {
@@ -171,7 +171,7 @@ impl<'a> Records<'a> {
         let (Records { client, tree, .. }, key) = (self, self.origin.to_string());
         let bytes = zstd::encode_all(&record.encode()?[..], 0)?;
         let (ancestors, own) = bytes.split_at(bytes.len().saturating_sub(PIECE_BYTES));
-        let copied = Vec::from_iter(record.copied.iter().map(CopiedIds::to_string));
+        let copied = Vec::from_iter(record.copied.iter().map(|(kind, ids)| (*kind, ids.to_string())));
         let mut parent = None;
         for pieces in ancestors.chunks(PIECES_IN_A_BATCH * PIECE_BYTES) {
             let id = match parent {
@@ -210,13 +210,13 @@ impl<'a> Records<'a> {
         mut parent: Option<NodeId>,
         key: Option<&str>,
         pieces: &[u8],
-        copied: &[String],
+        copied: &[(&str, String)],
     ) -> Result<Option<NodeId>> {
         let mut batch = Batch { first_id, ..Batch::default() };
         for (id, body) in (first_id..).zip(pieces.chunks(PIECE_BYTES)) {
             batch.parents.push(parent.replace(id));
             let events =
-                [(KIND, body)].into_iter().chain(copied.iter().map(|ids| (COPIED_IDS, ids.as_bytes())));
+                [(KIND, body)].into_iter().chain(copied.iter().map(|(kind, ids)| (*kind, ids.as_bytes())));
             batch.payloads.push(key, events.map(|(kind, body)| Event { kind, time: None, body }));
         }
         self.client.append(&self.tree, &batch).await?;

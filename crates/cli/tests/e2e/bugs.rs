@@ -144,4 +144,12 @@ async fn a_copy_of_a_fixed_bugs_crash_is_no_return_unless_its_tree_is_unknown() 
     {
         assert_eq!(program.run(&["bugs", tree, "--fail-on", "new"]).await.code, Some(code), "{tree}");
     }
+
+    // Nobody knows when its crashes ran, so a mark through it hides no other tree's.
+    program
+        .ok(&["mark", "raft-foreign", bugs["bugs"][0]["signature"].as_str().unwrap(), "--status", "fixed"])
+        .await;
+    for (tree, code) in [("raft-foreign", 0), ("raft-2", 1)] {
+        assert_eq!(program.run(&["bugs", tree, "--fail-on", "new"]).await.code, Some(code), "{tree}");
+    }
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use futures::{StreamExt, stream};
 use rootline_client::Client;
-use rootline_protocol::{CopiedIds, NodeId, limits};
+use rootline_protocol::{COPIED_IDS, CopiedIds, FOREIGN_IDS, NodeId, limits};
 
 use crate::births::{READS_IN_FLIGHT, TreeName};
 use crate::import::Plan;
@@ -13,19 +13,25 @@ use crate::import::Plan;
 /// Each is an event of the record. The nodes in any further ranges count as having run elsewhere.
 const MOST_RANGES: usize = limits::NODE_EVENTS - 1;
 
-/// Those of the `sent` nodes that were born in a tree which this cluster has. The plan's nodes get the `ids`.
-/// A tree that cannot be asked counts as absent, so that no return is missed.
-pub async fn among(client: &Client, plan: &Plan, ids: &[NodeId], sent: &Range<NodeId>) -> Vec<CopiedIds> {
+/// Those of the `sent` nodes that were born in another tree, with a kind that says whether this cluster has that. The
+/// plan's nodes get the `ids`. A tree that cannot be asked counts as absent, so that no return is missed.
+pub async fn among(
+    client: &Client,
+    plan: &Plan,
+    ids: &[NodeId],
+    sent: &Range<NodeId>,
+) -> Vec<(&'static str, CopiedIds)> {
     let births = || {
         let sent = ids.iter().enumerate().filter(|(_, id)| sent.contains(id));
         sent.filter_map(|(position, &id)| Some((id, plan.true_birth(position)?.tree)))
     };
     let absent = absent_of(client, births().map(|(_, tree)| tree).collect()).await;
-    let mut copied: Vec<CopiedIds> = Vec::new();
-    for (id, _) in births().filter(|(_, tree)| !absent.contains(tree)) {
+    let mut copied: Vec<(&str, CopiedIds)> = Vec::new();
+    for (id, tree) in births() {
+        let kind = if absent.contains(&tree) { FOREIGN_IDS } else { COPIED_IDS };
         match copied.last_mut() {
-            Some(CopiedIds(last)) if last.end == id => last.end += 1,
-            _ => copied.push(CopiedIds(id..id + 1)),
+            Some((of_last, CopiedIds(last))) if *of_last == kind && last.end == id => last.end += 1,
+            _ => copied.push((kind, CopiedIds(id..id + 1))),
         }
     }
     copied.truncate(MOST_RANGES);

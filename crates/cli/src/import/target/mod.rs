@@ -27,7 +27,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use rootline_client::Client;
-use rootline_protocol::{Code, CopiedIds, NodeId};
+use rootline_protocol::{COPIED_IDS, Code, CopiedIds, NodeId};
 use tokio::time::{Instant, sleep};
 
 use self::by_name::Changed;
@@ -195,7 +195,7 @@ impl<'a> Target<'a> {
         let ids =
             Vec::from_iter(partners.into_iter().filter_map(|partner| partner.or_else(|| new_ids.next())));
         let copied = match is_of_a_tree {
-            true => Vec::from_iter((nodes > 0).then(|| CopiedIds(sent.clone()))),
+            true => Vec::from_iter((nodes > 0).then(|| (COPIED_IDS, CopiedIds(sent.clone())))),
             false => born_here::among(self.client, plan, &ids, &sent).await,
         };
         let source = Some(plan.tree).filter(|tree| tree.is_real()).or(source);

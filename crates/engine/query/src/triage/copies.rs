@@ -6,7 +6,7 @@ use rangemap::RangeSet;
 use rootline_macros::boxed;
 use rootline_protocol::identity::Incarnation;
 use rootline_protocol::{
-    COPIED_IDS, Code, CopiedIds, EventFilter, NodeId, Result, SearchQuery, Status, copies_tree,
+    COPIED_IDS, Code, CopiedIds, EventFilter, FOREIGN_IDS, NodeId, Result, SearchQuery, Status, copies_tree,
 };
 
 use super::bugs::Comparison;
@@ -15,16 +15,25 @@ use super::verdict::Inherited;
 use super::{Grouping, Triage};
 use crate::base::Trace;
 use crate::catalog::{Catalog, Freshness, Tree};
-use crate::format::bug_table::Summary;
+use crate::format::bug_table::{Group, Summary};
 use crate::query::across::search;
 
 const RECORDS_IN_A_PAGE: usize = 1000;
 
+/// The ids of a tree's nodes that were born in another.
+#[derive(Default)]
+pub struct Copies {
+    /// The cluster had that tree, so they have not run again.
+    pub local: RangeSet<NodeId>,
+    /// They may have.
+    pub foreign: RangeSet<NodeId>,
+}
+
 impl Triage {
     /// The tree's crashes without the copied ones. `None` if that changes no return.
     ///
-    /// A pruning may have removed a crash that did run from before a copy. Such a bug keeps all its crashes, until it is
-    /// marked as fixed through this tree.
+    /// A foreign crash may have run, and so may one that a pruning has removed from before a copy. Such a bug keeps all
+    /// its crashes, until it is marked as fixed through this tree.
     #[boxed]
     pub(super) async fn own_crashes(
         self: &Arc<Self>,
@@ -40,57 +49,72 @@ impl Triage {
         if newest.is_empty() {
             return Ok(None);
         }
-        let skipped = self.copied_ids(catalog, tree).await?;
-        if !newest.iter().any(|id| skipped.contains(id)) {
+        let Copies { local, foreign } = self.copies_in(catalog, tree).await?;
+        let is_copy = |id| local.contains(id) || foreign.contains(id);
+        if !newest.iter().any(is_copy) {
             return Ok(None);
         }
-        let mut own =
-            self.count(tree, &Grouping { skipped: skipped.clone(), ..grouping.clone() }).await?.summary;
-        if let Some(remaining) = &found.remaining
-            && !had_only(&skipped, tree, found.nodes).await?
-        {
-            for (bug, crashes) in &found.summary.groups {
-                let are_all_left = !found.of_other_rules.contains(bug)
-                    && remaining.groups.get(bug).is_some_and(|left| left.count == crashes.count);
-                let mut marks = marks.iter().filter_map(|marks| marks.by_bug.get(bug)).flatten();
-                let is_settled = marks.any(|Inherited { mark, .. }| {
-                    mark.status == Status::Fixed
-                        && mark.tree == tree.name
-                        && mark.marked_ms >= crashes.newest.ms
-                });
-                let is_known = crashes.count == 1 || are_all_left || is_settled;
-                if !(is_known && skipped.contains(&crashes.newest.id)) {
-                    own.groups.insert(*bug, crashes.clone());
-                }
+        let left = self.count(tree, &Grouping { skipped: local.clone(), ..grouping.clone() }).await?.summary;
+        let has_lost_its_own = found.remaining.is_some() && !had_only(&local, tree, found.nodes).await?;
+        let own = found.summary.groups.iter().filter_map(|(bug, crashes)| {
+            let mut broken = marks.iter().filter(|marks| marks.are_broken_by(bug, crashes)).peekable();
+            if broken.peek().is_some()
+                && is_copy(&crashes.newest.id)
+                && broken.all(|marks| is_settled(tree, crashes, marks.by_bug.get(bug).map_or(&[], |all| all)))
+            {
+                return None;
             }
-        }
-        Ok(Some(own))
+            let are_all_left = !found.of_other_rules.contains(bug)
+                && found
+                    .remaining
+                    .iter()
+                    .all(|all| all.groups.get(bug).is_some_and(|all| all.count == crashes.count));
+            let is_known = !has_lost_its_own || are_all_left || crashes.count == 1;
+            let own =
+                if is_known && local.contains(&crashes.newest.id) { left.groups.get(bug)? } else { crashes };
+            Some((*bug, own.clone()))
+        });
+        Ok(Some(Summary { groups: own.collect(), ..Summary::default() }))
     }
 
-    pub(super) async fn copied_ids(&self, catalog: &Arc<Catalog>, tree: &Tree) -> Result<RangeSet<NodeId>> {
-        let Some(name) = copies_tree(&tree.name) else { return Ok(RangeSet::new()) };
+    pub(super) async fn copies_in(&self, catalog: &Arc<Catalog>, tree: &Tree) -> Result<Copies> {
+        let Some(name) = copies_tree(&tree.name) else { return Ok(Copies::default()) };
         let (origin, trace) = (&Incarnation(tree.salt).to_string(), &Trace::default());
         let read = |records: Arc<Tree>| async move {
-            let filter = EventFilter::of_kinds([COPIED_IDS]);
+            let filter = EventFilter::of_kinds([COPIED_IDS, FOREIGN_IDS]);
             let mut query = SearchQuery { filter, limit: RECORDS_IN_A_PAGE, ..SearchQuery::default() };
-            let mut copied = RangeSet::new();
+            let mut copies = Copies::default();
             loop {
                 let page = search(&self.queries, records.clone(), &query, trace).await?;
                 for record in page.rows.payloads.iter().filter(|record| record.key() == Some(origin)) {
-                    let ids = record.events().filter_map(|event| CopiedIds::parse(event.body));
-                    copied.extend(ids.map(|ids| ids.0).filter(|ids| !ids.is_empty()));
+                    for event in record.events() {
+                        let sort =
+                            if event.kind == COPIED_IDS { &mut copies.local } else { &mut copies.foreign };
+                        sort.extend(
+                            CopiedIds::parse(event.body).map(|ids| ids.0).filter(|ids| !ids.is_empty()),
+                        );
+                    }
                 }
                 query.cursor = page.cursor;
                 if query.cursor.is_none() {
-                    return Ok(copied);
+                    return Ok(copies);
                 }
             }
         };
         match catalog.with_tree(&name, Freshness::All, trace, read).await {
-            Err(error) if error.code == Code::UnknownTree => Ok(RangeSet::new()),
-            copied => copied,
+            Err(error) if error.code == Code::UnknownTree => Ok(Copies::default()),
+            copies => copies,
         }
     }
+}
+
+/// Whether one of these marks was made through the tree once it had the crashes, and no later one has an earlier time.
+fn is_settled(tree: &Tree, crashes: &Group, marks: &[Inherited]) -> bool {
+    let mut earliest_ms = u64::MAX;
+    marks.iter().rev().filter(|each| each.mark.status == Status::Fixed).any(|Inherited { mark, .. }| {
+        earliest_ms = earliest_ms.min(mark.fixed_after_ms);
+        mark.tree == tree.name && mark.marked_ms >= crashes.newest.ms && mark.fixed_after_ms == earliest_ms
+    })
 }
 
 /// Whether these ids cover all the `nodes` that the tree had before it was pruned. A copy may have stopped early.

@@ -12,6 +12,7 @@ use rangemap::RangeSet;
 use rootline_macros::boxed;
 use rootline_protocol::{NodeId, Result, Signature, Status};
 
+use super::copies::Copies;
 use super::scan::FILES_IN_FLIGHT;
 use super::{Grouping, Triage};
 use crate::base::{Trace, id};
@@ -46,22 +47,24 @@ impl Triage {
     ) -> Result<u64> {
         let fixes = replaced.iter().filter(|mark| mark.status == Status::Fixed);
         let last_fixes = BTreeMap::from_iter(fixes.map(|mark| (mark.signature, mark.fixed_after_ms)));
-        let so_far = last_fixes.into_values().min().unwrap_or(0);
+        let so_far = last_fixes.into_values().min();
 
-        let copied = self.copied_ids(catalog, tree).await?;
+        let Copies { local, foreign } = self.copies_in(catalog, tree).await?;
         let newest = |summary: &Summary| {
             let crashes = heirs.iter().filter_map(|heir| summary.groups.get(heir)).map(|bug| bug.newest);
             crashes.max_by_key(|crash| crash.ms)
         };
-        match newest(summary) {
-            None => Ok(last_run_ms(tree, &copied).await?.unwrap_or(so_far)),
-            Some(crash) if !copied.contains(&crash.id) => Ok(crash.ms),
-            Some(_) => {
-                let grouping = Grouping { skipped: copied, ..Grouping::of(tree, kinds).await? };
-                let own = self.count(tree, &grouping).await?.summary;
-                Ok(newest(&own).map_or(so_far, |crash| crash.ms.max(so_far)))
-            }
+        let Some(last) = newest(summary) else {
+            return Ok(last_run_ms(tree, &local).await?.or(so_far).unwrap_or(0));
+        };
+        // Campaigns may come from elsewhere, so a foreign crash gives a fix its first time. It never makes that later.
+        let mut skipped = local;
+        skipped.extend(foreign.into_iter().filter(|_| so_far.is_some()));
+        if !skipped.contains(&last.id) {
+            return Ok(last.ms);
         }
+        let own = self.count(tree, &Grouping { skipped, ..Grouping::of(tree, kinds).await? }).await?.summary;
+        Ok(so_far.unwrap_or(0).min(last.ms).max(newest(&own).map_or(0, |crash| crash.ms)))
     }
 }
 
