@@ -12,4 +12,4 @@
 
 **What is left.** The controls are still those of the later tree, so a changed mix of faults can mislead.
 
-**Test.** `a_cause_that_shares_a_fault_with_an_old_one_is_new`.
+**Tests.** `a_cause_that_shares_a_fault_with_an_old_one_is_new`. `test_a_cause_is_ongoing_after_an_edit_has_moved_its_bug` shows that the earlier crashes are found under the signature that they had there.

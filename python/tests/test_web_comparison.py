@@ -208,3 +208,11 @@ def test_a_panic_does_not_warn_that_the_tree_has_no_crash(visit: Visit, client: 
     page.get_by_text("overflow").click()
     expect(page.locator(".cause-card")).to_have_count(1)
     expect(page.locator(".view .notice")).to_have_count(0)
+
+
+def test_a_cause_is_ongoing_after_an_edit_has_moved_its_bug(visit: Visit, client: rootline.Client) -> None:
+    report = 'Traceback (most recent call last):\n  File "a.py", line {}, in vote\nKeyError: term'
+    earlier, later = (campaign(client, ("crash", report.format(line))) for line in (40, 44))
+    page = visit(f"{later.name}/bugs?against={earlier.name}")
+    page.locator(".bug-text").click()
+    expect(page.locator(".cause-card .badge")).to_have_text("ongoing")

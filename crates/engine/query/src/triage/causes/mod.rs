@@ -25,6 +25,7 @@ use self::histories::Histories;
 pub use self::histories::HistoryCache;
 use self::samples::{SAMPLED_ENDS, Samples};
 use self::statistics::{Association, Evidence, History, rank};
+use super::baseline::Baseline;
 use super::{Findings, Grouping, Triage, has_findings};
 use crate::catalog::Tree;
 
@@ -80,7 +81,9 @@ impl Triage {
             let earlier = self.findings(against, grouping).await?;
             let samples = self.samples(against, &earlier, grouping, &query.of).await?;
             let histories = Histories::new(self, against, &query.of, &grouping.rules).await?;
-            earlier_crashes = histories.of(samples.crashes(signature)).await?;
+            let moved = Baseline::new(&earlier, found, grouping.rules.naming()).moved;
+            earlier_crashes =
+                histories.of(samples.crashes(*moved.get(&signature).unwrap_or(&signature))).await?;
         }
         let samples =
             shared.samples.get_or_try_init(|| self.samples(&tree, found, grouping, &query.of)).await?;
