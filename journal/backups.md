@@ -60,3 +60,5 @@ A 32nd of 2.4 TB is 75 GB, or about 4 minutes at the old rate. Listing 150,000 f
 - After any damage, the run compares every file with the tree, as it did before. That takes hours at this size.
 
 My first story passed with an empty list of files, since it picked them by a word that `inspect` does not print. The other two failed and showed it.
+
+Reading in turn was the wrong default, and is now `--quick`: see [the bug](bugs/backup-passes-over-a-rotten-file.md).

@@ -23,6 +23,6 @@ It adds no timer: a node's housekeeping compares two counters, and asks the stor
 
 The ballast first went by the metric of bytes sent. On a full store that counts every refused retry, so a small store would have been refilled with ballast as soon as a drop had made room. It now counts writes that the store took.
 
-## What is lost
+## What was lost, until the [punch card](punch-card.md)
 
 0.9.0 could drop a tree on a store that was past its limit by any amount. Now that needs a larger quota first. So does a store that fills before a node has written any ballast.

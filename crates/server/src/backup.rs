@@ -20,9 +20,14 @@ use crate::transport::parse_http_url;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct BackupArgs {
-    /// Read every file of the backup back, and not only the new ones and a 32nd of the others
-    // Off, since it takes two hours for 2.4 TB. Use it before you rely on this backup alone. See journal/backups.md.
+    /// Of the files that earlier runs have read back, read only a 32nd. Damage to the others may go unseen
+    // Off, since a run that exits with 0 must be restorable. It saves two hours for 2.4 TB, so use it between full runs
+    // of a large tree. See journal/backups.md.
     #[arg(long)]
+    quick: bool,
+
+    /// The default, which 0.10.0 had as an option
+    #[arg(long, hide = true, conflicts_with = "quick")]
     read_all: bool,
 
     #[command(flatten)]
@@ -79,8 +84,8 @@ impl Places {
 }
 
 #[boxed]
-pub async fn run_backup(BackupArgs { read_all, places: args }: BackupArgs) -> anyhow::Result<()> {
-    let rereading = if read_all { Rereading::ALL } else { Rereading::USUAL };
+pub async fn run_backup(BackupArgs { quick, places: args, .. }: BackupArgs) -> anyhow::Result<()> {
+    let rereading = if quick { Rereading::QUICK } else { Rereading::ALL };
     // Older nodes' own release could not restore what this one saves.
     let environment = args.store.environment_for(true).await?;
     args.backups().admit_endpoints().await?;
@@ -174,12 +179,18 @@ fn report_both(done: &str, tree: &str, copied: Option<Copied>, records: Records)
     }
 }
 
-fn report(done: &str, tree: &str, Copied { nodes, unix_ms, files, bytes, oldest_check_ms }: Copied) {
+fn report(done: &str, tree: &str, copied: Copied) {
+    let Copied { nodes, unix_ms, files, bytes, oldest_check_ms, unread_bytes } = copied;
     let age_of =
         |ms| (SystemTime::UNIX_EPOCH + Duration::from_millis(ms)).elapsed().unwrap_or_default().as_secs();
     let age = age_of(unix_ms);
     say(format!("{done} {tree}: {nodes} nodes as of {age} s ago; copied {files} files, {bytes} bytes"));
     if let Some(age) = oldest_check_ms.map(age_of) {
         say(format!("the oldest check of a file of {tree} is {age} s old"));
+    }
+    if unread_bytes > 0 {
+        say(format!(
+            "left {unread_bytes} bytes of {tree} unread, which may be damaged; a run without --quick reads them"
+        ));
     }
 }

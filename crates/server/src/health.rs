@@ -22,6 +22,7 @@ pub enum State {
     Ready,
     StoreFailing,
     Refused,
+    Unseated,
     Draining,
 }
 
@@ -45,6 +46,7 @@ impl Health {
             State::Starting => "the node is starting",
             State::StoreFailing => "the node cannot use the object store; its log has the cause",
             State::Refused => "the other nodes refuse this node's cluster token",
+            State::Unseated => "the node cannot join its cluster, since the roster is not being written",
             State::Draining => "the node is draining",
         }))
     }
@@ -62,7 +64,8 @@ impl Health {
     /// the one that is not ready is the one that the roster leaves out.
     pub async fn follow(self: Arc<Self>, node: Node, url: String, checkup: Checkup, peers: HttpPeers) {
         node.until_seated().await;
-        self.set(State::Ready);
+        let in_cluster = || if node.is_left_standing() { State::Unseated } else { State::Ready };
+        self.set(in_cluster());
         let (mut seen_failures, mut is_failing) = (0, false);
         loop {
             sleep(CHECKUP_PAUSE).await;
@@ -79,7 +82,7 @@ impl Health {
             self.set(match is_failing {
                 true => State::StoreFailing,
                 false if peers.is_refused() && node.address_of(&url).is_none() => State::Refused,
-                false => State::Ready,
+                false => in_cluster(),
             });
         }
     }

@@ -38,6 +38,10 @@ struct Findings {
     /// The trees whose streams are still open.
     whole: Vec<String>,
     has_lost_objects: bool,
+    /// A killed run has left some tree half recovered, and may have ended its streams.
+    has_resumed: bool,
+    /// Of any tree, since they share the logs. The ids of such appends must not be given out again.
+    may_hide_a_loss: bool,
 }
 
 #[boxed]
@@ -62,19 +66,20 @@ pub async fn run_recover(
     let recover = |tree| recover(environment.clone(), tree, dry_run, &findings).map(excuse);
     let is_running = tokio::spawn(rootline_engine::are_nodes_running(environment.clone()));
     let mut failures = failures_among(&trees, RECOVERIES_AT_ONCE, "recovered", recover).await;
-    let Findings { whole, has_lost_objects } = findings.into_inner();
+    let Findings { whole, has_lost_objects, has_resumed, may_hide_a_loss } = findings.into_inner();
     // The next attempt has more to go by.
     let is_decided = !has_lost_objects && !failures.iter().any(|(_, error)| may_pass(error));
-    let ends_all = failover || !whole.is_empty() && is_decided && !is_running.await??;
+    let ends_all = failover || may_hide_a_loss || !whole.is_empty() && is_decided && !is_running.await??;
     if ends_all {
         let verb = if dry_run { "would end" } else { "ended" };
+        let cause = if may_hide_a_loss { "the store" } else { "a failover" };
         for tree in rootline_engine::end_streams(environment.clone(), &whole, dry_run).await? {
-            say(format!("{tree}: {verb} its streams, since a failover may have lost appends; {ADVICE}"));
+            say(format!("{tree}: {verb} its streams, since {cause} may have lost appends; {ADVICE}"));
         }
         if !are_named && !dry_run && failures.is_empty() {
             rootline_engine::forget_rollbacks(environment.clone()).await?;
         }
-    } else if !whole.is_empty() && is_decided {
+    } else if !whole.is_empty() && is_decided && !has_resumed {
         say("the writers of whole trees go on; if the store has gone back, run this with --failover"
             .to_owned());
     }
@@ -105,6 +110,8 @@ async fn recover(
         }
         done => done?,
     };
+    findings.lock().may_hide_a_loss |= done.may_hide_a_loss;
+    findings.lock().has_resumed |= !done.given_up_before.is_empty();
     findings.lock().has_lost_objects |= done.has_lost_objects || !done.problems.is_empty();
     findings.lock().whole.extend((!done.has_ended_streams).then(|| tree.to_owned()));
     say(report(tree, &done, dry_run).trim_end().to_owned());
@@ -128,17 +135,17 @@ fn refuse_if_damaged(tree: &str, problems: &[String]) -> anyhow::Result<()> {
 }
 
 fn report(tree: &str, done: &Recovered, dry_run: bool) -> String {
-    let Recovered { given_up, in_doubt, set_aside, replaced, .. } = done;
+    let Recovered { given_up, given_up_before, in_doubt, set_aside, replaced, .. } = done;
     let (verb, mut report) = (if dry_run { "would give up" } else { "gave up" }, String::new());
-    for GivenUp { partition, after_ms, readable_nodes, kept_nodes, cause } in given_up {
-        let age = |ms| (UNIX_EPOCH + Duration::from_millis(ms)).elapsed().unwrap_or_default().as_secs_f64();
-        let appends = after_ms
-            .map_or("the appends".to_owned(), |ms| format!("the appends of the last {:.1} s", age(ms)));
+    for loss @ GivenUp { kept_nodes, cause, .. } in given_up {
         report += &format!(
-            "{tree}: {verb} {appends} in partition {partition} that were lost or depended on those, \
-             of which {readable_nodes} nodes were readable\n  \
-             cause: {cause}\n  later nodes that stay: {kept_nodes}\n"
+            "{tree}: {verb} {}\n  cause: {cause}\n  later nodes that stay: {kept_nodes}\n",
+            describe(loss)
         );
+    }
+    for loss in given_up_before {
+        report +=
+            &format!("{tree}: an earlier run gave up {}, and ended its streams; {ADVICE}\n", describe(loss));
     }
     report.extend(set_aside.iter().chain(replaced).map(|done| format!("{tree}: {done}\n")));
     for partition in in_doubt {
@@ -147,11 +154,20 @@ fn report(tree: &str, done: &Recovered, dry_run: bool) -> String {
              with its manifest\n"
         );
     }
-    if given_up.is_empty() && in_doubt.is_empty() {
+    if given_up.is_empty() && given_up_before.is_empty() && in_doubt.is_empty() && !done.may_hide_a_loss {
         report += &format!("{tree}: its logs have no gap\n");
     }
     if done.has_ended_streams {
         report += &format!("{tree}: {} its streams; {ADVICE}\n", if dry_run { "would end" } else { "ended" });
     }
     report
+}
+
+fn describe(GivenUp { partition, after_ms, readable_nodes, .. }: &GivenUp) -> String {
+    let age = |ms| (UNIX_EPOCH + Duration::from_millis(ms)).elapsed().unwrap_or_default().as_secs_f64();
+    let appends =
+        after_ms.map_or("the appends".to_owned(), |ms| format!("the appends of the last {:.1} s", age(ms)));
+    format!(
+        "{appends} in partition {partition} that were lost or depended on those, of which {readable_nodes} nodes were readable"
+    )
 }

@@ -112,6 +112,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         one_write_a_second: args.store.limits_rewrites(),
         commit_interval: Duration::from_millis(args.commit_interval),
         replica_lag: Duration::from_secs(args.replica_lag),
+        has_punch_card: true,
         auto_recover: args.auto_recover,
         replaces_spans: args.replace_spans,
         ..Settings::for_memory(for_the_engine)
@@ -122,7 +123,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     output::print(format!("listening on {}", server.url()));
     let start = async {
         wait_for_store(|| args.store.check_endpoints()).await?;
-        server.start_if(stores, settings, || args.store.check_drives()).await
+        let drives = crate::store::DriveCheck::default();
+        server.start_if(stores, settings, || args.store.check_drives(&drives)).await
     };
     tokio::select! {
         started = start => started?,

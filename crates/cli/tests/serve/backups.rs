@@ -269,3 +269,13 @@ async fn a_backup_of_all_trees_goes_on_past_one_that_fails() {
         ["a: 0", "t: 5", "t-1: 0", "t0: 0"].map(|tree| said.contains(&format!("restored {tree} nodes")));
     assert_eq!((restored, said.lines().count()), ([true; 4], 4), "{said}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_that_serves_only_the_bucket_stops_no_node_and_no_command() {
+    let store = Guarded::start().await;
+    store.refuse(|head| (!head.uri.path().starts_with("/bucket")).then_some((503, "<html>No server</html>")));
+    let mut node = Node::spawn(&mut store.serve()).await;
+    node.started().await;
+    node.save_path(1).await;
+    success(rootline("verify t --repair", &[]).args(["--endpoint", &store.url])).await;
+}

@@ -176,3 +176,40 @@ async fn a_node_whose_engine_must_not_go_on_exits_with_the_cause() {
     assert!(node.logged("this node must not go on").await.contains("restored"));
     assert_eq!(timeout(GIVE_UP, node.child.wait()).await.unwrap().unwrap().code(), Some(1));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_refusal_brings_a_credential_into_the_log() {
+    const TOKEN: &str = "a-made-up-session-value";
+    let quotations = [
+        "SignatureDoesNotMatch</Code><Quoted>a-made-up-session-value</Quoted><Code>",
+        "<html>a-made-up-session-value</html>",
+    ];
+    let cases = quotations.map(async |quotation| {
+        let store = Guarded::start().await;
+        let mut node = Node::spawn(store.serve().env("AWS_SESSION_TOKEN", TOKEN)).await;
+        node.started().await;
+        store.refuse(move |_| Some((403, quotation)));
+        let line = node.logged("not ready").await;
+        assert!(line.contains("403") && !line.contains(TOKEN), "{line}");
+    });
+    join_all(cases).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_ingest_node_is_ready_only_with_a_roster_that_can_be_written() {
+    let store = Guarded::start().await;
+    let mut first = Node::spawn(&mut store.serve()).await;
+    first.save_path(1).await;
+    first.child.kill().await.unwrap();
+    let is_write_to = |head: &Parts, key| head.method == "PUT" && head.uri.path().contains(key);
+    store.refuse(move |head| is_write_to(head, "/members/roster").then_some(DENIED));
+    let node = Node::spawn(&mut store.serve()).await;
+    let said = async || node.get("/healthz", "").await.text().await.unwrap();
+    eventually("it names the roster", async || said().await.contains("roster")).await;
+
+    // So a store may answer at its limit on versions.
+    let is_first_key = |head: &Parts| head.uri.path().ends_with("/members/roster");
+    store.refuse(move |head| (is_write_to(head, "") && is_first_key(head)).then_some((500, "InternalError")));
+    eventually("it is ready", async || node.health().await == 200).await;
+    node.save_path(1).await;
+}

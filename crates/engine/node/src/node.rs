@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use prometheus_client::registry::Registry;
 use rootline_macros::boxed;
 use rootline_protocol::held::Held;
-use rootline_protocol::identity::{Incarnation, Seen, TreeIncarnation};
+use rootline_protocol::identity::{Incarnation, TreeIncarnation};
 use rootline_protocol::{
     ChildrenQuery, Counts, CountsQuery, ExportPlan, ExportQuery, Outcomes, OutcomesQuery, PathsQuery,
 };
@@ -17,32 +17,31 @@ use rootline_protocol::{
     ClusterStatus, CommonAncestor, Error, Format, MemberStatus, NodeId, PathQuery, Result, Role,
 };
 use rootline_protocol::{
-    Received, SearchPage, SearchQuery, StoreCost, TreeDescription, TreeStatus, copies_tree,
-    validate_tree_name,
+    Received, SearchPage, SearchQuery, StoreCost, TreeDescription, TreeStatus, validate_tree_name,
 };
 use tokio::time::sleep;
 
 use crate::base::Trace;
 use crate::base::{Environment, Settings};
-use crate::catalog::{Catalog, Freshness, Tree, incarnation_if_damaged, lifecycle};
+use crate::catalog::{Catalog, Freshness, Tree, incarnation_if_damaged};
 use crate::cluster::{Address, Call, Command, Lookup, Membership, Reply, Request};
 use crate::compact::Compactor;
-use crate::format::descriptor::{Descriptor, State};
-use crate::format::names::{self, Folder};
+use crate::format::names::Folder;
 use crate::format::record::Record;
 use crate::format::roster::Member;
 use crate::ingest::Ingest;
 use crate::ingest::Routed;
-use crate::jobs::{Outbox, collect};
+use crate::jobs::Outbox;
 use crate::lsm::Storage;
 use crate::query::across::Chunks;
 use crate::query::path::homes;
 use crate::query::{Fold, PathReply};
 use crate::query::{Queries, across, ancestor, describe, keys, kinds, path};
 use crate::retention::Retention;
-use crate::store::{Ballast, Cache, is_full};
+use crate::store::{Ballast, Cache, FULL};
 use crate::triage::Triage;
 
+mod drops;
 mod entry;
 mod retention;
 mod triage;
@@ -129,6 +128,11 @@ impl Node {
             recovering,
         }));
         node.0.storage.runtime.spawn(node.clone().keep_house());
+        if node.0.storage.settings.has_punch_card {
+            // So that its first queries need not.
+            node.0.storage.store.card_if_in_doubt().await;
+            node.0.storage.runtime.spawn(node.clone().keep_card());
+        }
         Ok(node)
     }
 
@@ -159,6 +163,11 @@ impl Node {
         cause
     }
 
+    /// Whether it is an ingest node that can own no partition, since the roster cannot be written.
+    pub fn is_left_standing(&self) -> bool {
+        self.0.role == Role::Ingest && self.0.membership.is_left_standing()
+    }
+
     pub fn has_stopped(&self) -> bool {
         self.0.storage.runtime.unless_stopped().is_err()
     }
@@ -183,8 +192,14 @@ impl Node {
     #[boxed]
     pub async fn create_tree(&self, tree: &str, partitions: Option<u16>) -> Result<()> {
         validate_tree_name(tree)?;
+        if let Some(card) = self.0.storage.store.card_if_in_doubt().await {
+            self.carry_on_punched(&card, &[tree.to_owned()]).await?;
+        }
         self.0.catalog.create(tree, partitions).await?;
         let (descriptor, created) = self.0.catalog.read(tree, &Trace::default()).await?;
+        if created.is_none() && self.0.storage.store.doubts_card() {
+            return Err(Error::unavailable(format!("{FULL}, or {tree} has just been dropped")));
+        }
         // This call may have finished a drop of which no compact node has heard.
         if let Some(created) = created.filter(|_| !descriptor.retired.is_empty()) {
             self.0.outbox.nudge(&created, None);
@@ -194,7 +209,13 @@ impl Node {
 
     #[boxed]
     pub async fn list_trees(&self) -> Result<Vec<String>> {
-        self.0.catalog.live_names().await
+        let card = self.0.storage.store.card_if_in_doubt().await;
+        let mut names = self.0.catalog.live_names().await?;
+        if let Some(card) = card {
+            let punched = self.punched_among(&card, &names).await?;
+            names.retain(|name| punched.iter().all(|(dropped, _)| dropped != name));
+        }
+        Ok(names)
     }
 
     /// The number that tells this tree from all others that have had its name, or have it elsewhere.
@@ -222,57 +243,6 @@ impl Node {
     pub async fn incarnation_if_damaged(&self, tree: &str) -> Result<Option<u64>> {
         validate_tree_name(tree)?;
         incarnation_if_damaged(&self.0.storage.store, tree).await
-    }
-
-    /// Drops its records of copies too. A tree of another incarnation than the one `seen` is left alone, and counts as unknown.
-    #[boxed]
-    pub async fn drop_tree(&self, tree: &str, seen: Option<Seen>) -> Result<()> {
-        validate_tree_name(tree)?;
-        let Parts { storage, ballast, .. } = &*self.0;
-        let mut release = None;
-        loop {
-            let outcome = self.try_to_drop(tree, seen).await;
-            if !outcome.as_ref().is_err_and(is_full) {
-                return outcome;
-            }
-            // Until the drop is written, only the ballast can make room for it.
-            if !collect::make_room_to_collect(storage, tree).await?
-                && !release.get_or_insert_with(|| ballast.release()).make_room().await?
-            {
-                return outcome;
-            }
-        }
-    }
-
-    async fn try_to_drop(&self, tree: &str, seen: Option<Seen>) -> Result<()> {
-        let Parts { storage, outbox, .. } = &*self.0;
-        // A write that has failed may have landed, and no client can name that tree any more.
-        let leave_to_the_compact_node = |error: &Error| {
-            if error.is_retryable() {
-                outbox.nudge(&Tree::new(storage.clone(), tree, &Descriptor::default()), None);
-            }
-        };
-        let dropping =
-            lifecycle::begin_drop(storage, tree, seen).await.inspect_err(leave_to_the_compact_node)?;
-        self.finish_drop(tree, &dropping).await?;
-        let Some(name) = copies_tree(tree) else { return Ok(()) };
-        let finish_records = async {
-            let records: Descriptor =
-                storage.store.load(&names::descriptor(&name), &Trace::default()).await?;
-            if records.state == State::Dropping { self.finish_drop(&name, &records).await } else { Ok(()) }
-        };
-        if let Err(error) = finish_records.await {
-            tracing::warn!(%error, "{name} was not dropped with its tree");
-        }
-        Ok(())
-    }
-
-    async fn finish_drop(&self, tree: &str, dropping: &Descriptor) -> Result<()> {
-        let Parts { storage, catalog, outbox, .. } = &*self.0;
-        // The compact node collects the files, and finishes the drop should this call not.
-        outbox.nudge(&Tree::new(storage.clone(), tree, dropping), None);
-        lifecycle::finish_drop(storage, tree, dropping).await?;
-        catalog.read(tree, &Trace::default()).await.map(drop)
     }
 
     #[boxed]

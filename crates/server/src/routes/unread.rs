@@ -2,6 +2,7 @@
 //! incarnation to drop, and would get the answer to another request.
 
 use std::collections::HashSet;
+use std::error::Error as _;
 use std::sync::LazyLock;
 use std::time::Duration;
 
@@ -10,11 +11,13 @@ use axum::extract::{MatchedPath, Request};
 use axum::http::Method;
 use axum::middleware::Next;
 use axum::response::Response;
+use http_body_util::LengthLimitError;
 use rootline_protocol::{Code, Error};
 use tokio::time::timeout;
 
 use super::openapi::DOCUMENT;
 use super::refusal::Reply;
+use crate::transport::body_error;
 
 /// Some clients send `{}` or `null` for nothing. No parameter fits in so little.
 const EMPTY_BYTES: usize = 5;
@@ -35,6 +38,9 @@ pub async fn refuse(route: MatchedPath, request: Request, next: Next) -> Reply<R
     let (head, body) = request.into_parts();
     match timeout(ARRIVES_WITHIN, to_bytes(body, EMPTY_BYTES)).await {
         Ok(Ok(_)) => Ok(next.run(Request::from_parts(head, Body::empty())).await),
+        Ok(Err(cut)) if !cut.source().is_some_and(|cause| cause.is::<LengthLimitError>()) => {
+            Err(body_error(&cut).into())
+        }
         Ok(Err(_)) => Err(Code::BadRequest
             .error("this call takes no body; put its parameters in the query string")
             .into()),

@@ -22,6 +22,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::dns::Resolver;
 use super::pages;
+use super::redaction::Secrets;
 use crate::transport::is_loopback_host;
 
 /// Only a backstop: the engine times out, hedges and retries by itself.
@@ -117,6 +118,13 @@ impl HttpConnector for Connector {
 #[async_trait]
 impl HttpService for Connector {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let secrets = Secrets::of(&request);
+        secrets.redact(self.send(request).await?).await
+    }
+}
+
+impl Connector {
+    async fn send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let host = request.uri().host().unwrap_or_default();
         let (is_plain, is_local) = (request.uri().scheme_str() == Some("http"), is_local(host));
         if is_plain && !self.allow_http && !is_local {

@@ -9,6 +9,7 @@ mod google;
 mod marker;
 mod minio;
 mod pages;
+mod redaction;
 mod renewal;
 mod retry;
 mod services;
@@ -35,6 +36,7 @@ use bucket::Service;
 pub(crate) use checkup::Checkup;
 use connector::Connector;
 pub use marker::describe_marker;
+pub(crate) use minio::DriveCheck;
 pub(crate) use retry::{retry, wait_for_store};
 pub(crate) use services::Credentials;
 use services::{Client, variable};
@@ -93,14 +95,18 @@ impl StoreArgs {
         let pauses = || [OPEN_PAUSE; OPEN_ATTEMPTS - 1].into_iter();
         retry(pauses(), || self.check_endpoints()).await?;
         // This names the cause if the store cannot be reached.
-        self.open_checked().await?;
-        Ok(retry(pauses(), || self.check_drives()).await?)
+        let (store, drives) = (self.open_checked().await?, DriveCheck::default());
+        let check = || async {
+            store.check().await?;
+            self.check_drives(&drives).await
+        };
+        Ok(retry(pauses(), check).await?)
     }
 
     /// Refuses MinIO with too few drives. Errors that may pass are retryable.
-    pub(crate) async fn check_drives(&self) -> rootline_protocol::Result<()> {
+    pub(crate) async fn check_drives(&self, drives: &DriveCheck) -> rootline_protocol::Result<()> {
         match (self.store.service, self.endpoints().as_deref()) {
-            (Service::S3, Ok([endpoint])) => minio::refuse_too_few_drives(endpoint).await,
+            (Service::S3, Ok([endpoint])) => drives.run(endpoint).await,
             _ => Ok(()),
         }
     }

@@ -77,6 +77,17 @@ impl Upload {
     }
 }
 
+/// Anything on the way may cut a body, and the same request succeeds if it is sent again.
+fn explain(error: &hyper::Error) -> Error {
+    let cause = std::error::Error::source(error).and_then(|cause| cause.downcast_ref::<io::Error>());
+    match cause.map(io::Error::kind) {
+        Some(io::ErrorKind::InvalidInput | io::ErrorKind::InvalidData) => {
+            Code::BadRequest.error("the request's body is badly framed")
+        }
+        _ => Error::unavailable("the request's body was cut before its end"),
+    }
+}
+
 impl Body for Upload {
     type Data = Bytes;
     type Error = Error;
@@ -89,9 +100,7 @@ impl Body for Upload {
                 self.pace.note(frame.data_ref().map_or(0, Bytes::len));
                 return Poll::Ready(Some(Ok(frame)));
             }
-            Poll::Ready(Some(Err(_))) => {
-                Some(Code::BadRequest.error("the request's body is cut or badly framed"))
-            }
+            Poll::Ready(Some(Err(error))) => Some(explain(&error)),
             Poll::Ready(None) => None,
             Poll::Pending => {
                 ready!(self.poll_deadline(context));

@@ -44,6 +44,23 @@ async fn a_sender_that_stops_or_trickles_loses_its_room() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_body_that_ends_early_may_be_sent_again_and_one_that_is_badly_framed_may_not() {
+    let rig = Rig::with_tree(|_| {}).await;
+    for call in ["nodes", "streams"] {
+        let head = format!("POST /v1/trees/t/{call} HTTP/1.1\r\nHost: localhost");
+        for (rest, status) in [
+            ("Content-Length: 4\r\n\r\n{", 503),
+            ("Transfer-Encoding: chunked\r\n\r\n4\r\n{", 503),
+            ("Transfer-Encoding: chunked\r\n\r\nno size\r\n", 400),
+        ] {
+            let mut sender = rig.raw(&format!("{head}\r\n{rest}")).await;
+            sender.shutdown().await.unwrap();
+            assert_eq!(read_reply(&mut sender).await.0, status, "{call}: {rest}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_body_that_is_cut_saves_nothing_even_if_what_came_is_a_whole_batch() {
     let rig = Rig::with_tree(|_| {}).await;
     let first_id = rig.open_stream().await;

@@ -110,7 +110,13 @@ impl From<Refusal> for S3Error {
 impl From<io::Error> for S3Error {
     fn from(error: io::Error) -> Self {
         tracing::error!(%error, "the disk failed a request");
-        Self::internal(format!("The store's disk failed: {error}"))
+        let message = format!("The store's disk failed: {error}");
+        match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
+                Self::new(StatusCode::INSUFFICIENT_STORAGE, "InsufficientStorage", message)
+            }
+            _ => Self::internal(message),
+        }
     }
 }
 
@@ -122,4 +128,10 @@ impl From<WriteError> for S3Error {
             WriteError::Io(error) => error.into(),
         }
     }
+}
+
+#[test]
+fn a_full_disk_is_told_from_a_failed_one() {
+    let status = |kind| S3Error::from(io::Error::from(kind)).status.as_u16();
+    assert_eq!([io::ErrorKind::StorageFull, io::ErrorKind::Other].map(status), [507, 500]);
 }

@@ -1,6 +1,6 @@
-//! Decides which of a partition's data files a run reads back. Reading all would take hours in a large tree.
+//! Decides which of a partition's data files a run reads back. That is all of them, unless it is a quick one.
 //!
-//! The backup keeps a list of the files that were read back sound, with the version that the listing gave each. A run
+//! The backup keeps a list of the files that were read back sound, with the version that the listing gave each. A quick run
 //! reads every file that is not on that list in its present version, and a share of the others, oldest check first.
 //! The list says nothing about any snapshot, so it needs no commit. If it is lost or damaged, every file is read.
 
@@ -29,11 +29,13 @@ pub struct Rereading {
 
 impl Rereading {
     /// A small backup is read whole, since that takes no time.
-    pub const USUAL: Rereading = Rereading { least_bytes: 64 << 20 };
+    pub const QUICK: Rereading = Rereading { least_bytes: 64 << 20 };
     pub const ALL: Rereading = Rereading { least_bytes: u64::MAX };
 
-    pub(super) fn for_one_of(self, partitions: usize) -> Rereading {
-        Rereading { least_bytes: self.least_bytes / partitions as u64 }
+    /// For a partition that holds so many `bytes` of the tree's `total`.
+    pub(super) fn share(self, bytes: u64, total: u64) -> Rereading {
+        let share = (u128::from(self.least_bytes) * u128::from(bytes)).div_ceil(total.max(1).into());
+        if self.least_bytes >= total { Rereading::ALL } else { Rereading { least_bytes: share as u64 } }
     }
 }
 
@@ -71,6 +73,11 @@ impl Checks {
     /// `None` if it must be read.
     pub fn earlier(&self, object: &ObjectMeta) -> Option<Passed> {
         object.e_tag.as_ref().and_then(|_| self.trusted.get(&print_of(object)).copied())
+    }
+
+    /// Of the files that have `passed`, those that this run has not read.
+    pub fn unread_bytes(&self, passed: &[Passed]) -> u64 {
+        passed.iter().filter(|(place, _)| *place < self.trusted.len()).map(|(_, check)| check.bytes).sum()
     }
 
     /// For one that was listed so, and then read sound.

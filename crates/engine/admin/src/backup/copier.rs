@@ -26,7 +26,7 @@ use crate::format::soundness::if_sound;
 use crate::format::stream_name::StreamName;
 use crate::lsm::{Storage, View};
 use crate::store::Fetched;
-use crate::triage::has_findings;
+use crate::triage::{are_of_an_earlier_pruning, has_findings};
 
 /// A file starts with its nonce, its sum or its filter.
 const START_BYTES: u32 = 4096;
@@ -187,10 +187,10 @@ impl Copier {
                 .examine(&self.from.locate(names::findings(from_tree)), if_sound)
                 .await?;
             let (findings, copy) = (found.content?, names::findings(self.to_tree));
-            // A backup may have the only copy of those that the tree has given up.
-            if findings != StoredFindings::given_up()
-                || self.to.storage().store.examine(&copy, if_sound).await?.content.is_err()
-            {
+            // A backup may have the only copy of those that the tree has lost.
+            let is_stand_in = findings == StoredFindings::given_up()
+                || StoredFindings::decode(&findings).is_some_and(|it| are_of_an_earlier_pruning(&it, tree));
+            if !is_stand_in || self.to.storage().store.examine(&copy, if_sound).await?.content.is_err() {
                 self.to.write(&copy, findings).await?;
             }
         }

@@ -24,6 +24,7 @@ pub struct Inventory {
     /// The files that no later image in this folder can need either, so another backup may be at work meanwhile.
     pub replaced: Vec<FileKey>,
     pub oldest_check_ms: u64,
+    pub unread_bytes: u64,
 }
 
 impl Inventory {
@@ -34,13 +35,16 @@ impl Inventory {
             Err(fault) if fault.is_damage() => return checks.forget().await.map(|()| None),
             replaced => replaced?,
         };
+        let unread_bytes = checks.unread_bytes(&passed);
         let oldest_check_ms = checks.save(passed).await?;
-        Ok(replaced.map(|replaced| Inventory { replaced, oldest_check_ms }))
+        Ok(replaced.map(|replaced| Inventory { replaced, oldest_check_ms, unread_bytes }))
     }
 
     pub fn join(parts: Vec<Inventory>) -> Inventory {
         let oldest_check_ms = parts.iter().map(|part| part.oldest_check_ms).fold(u64::MAX, u64::min);
-        Inventory { replaced: parts.into_iter().flat_map(|part| part.replaced).collect(), oldest_check_ms }
+        let unread_bytes = parts.iter().map(|part| part.unread_bytes).sum();
+        let replaced = parts.into_iter().flat_map(|part| part.replaced).collect();
+        Inventory { replaced, oldest_check_ms, unread_bytes }
     }
 }
 

@@ -68,6 +68,8 @@ pub struct Copied {
     pub bytes: u64,
     /// Of a backup: every file of the snapshot has been read back since then.
     pub oldest_check_ms: Option<u64>,
+    /// Of a quick backup: so much of the snapshot has only been listed in this run.
+    pub unread_bytes: u64,
 }
 
 /// As a node would list them.

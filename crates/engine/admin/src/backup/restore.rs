@@ -173,7 +173,7 @@ impl Restore {
         let Copied { files, bytes, .. } = copier.copied();
         let (files, bytes) = (self.copied.files + files, self.copied.bytes + bytes);
         self.copied =
-            Copied { nodes: image.nodes, unix_ms: image.unix_ms, files, bytes, oldest_check_ms: None };
+            Copied { nodes: image.nodes, unix_ms: image.unix_ms, files, bytes, ..Copied::default() };
         outcome?;
         // The name may have been taken during the copy.
         let found: Descriptor = self.target.store.load(&names::descriptor(name), &Trace::default()).await?;
@@ -249,6 +249,9 @@ impl Restore {
             if has_streams_to_end(name, &restored) {
                 // guard restores-end-streams: drop
                 restored.end_streams(target.runtime.random(), &found.banks);
+            } else if restored.life.appends == Appends::Closed {
+                // It gives out no ids, but the name's next tree goes on after its banks.
+                restored.banks.pass_over(&found.banks, 0);
             }
             let replace = |stored: &mut Descriptor| {
                 if *stored == found {

@@ -32,7 +32,7 @@ use crate::verify::fences::{epoch_of, newest_lost};
 /// The backup then holds every append that was acknowledged before the call.
 #[boxed]
 pub async fn back_up(environment: Environment, backups: Arc<dyn ObjectStore>, tree: &str) -> Result<Copied> {
-    stage(&environment, backups, tree, Rereading::USUAL).await?.commit().await
+    stage(&environment, backups, tree, Rereading::ALL).await?.commit().await
 }
 
 pub async fn stage(
@@ -146,13 +146,13 @@ impl Run {
         if !copied.as_ref().is_err_and(Error::is_retryable) && !tree.is_still_live().await? {
             return Err(unknown_tree(&tree.name));
         }
-        let (mut image, Inventory { replaced, oldest_check_ms }) = match copied {
+        let (mut image, Inventory { replaced, oldest_check_ms, unread_bytes }) = match copied {
             Err(clash) if shelf.has_clash() => return Ok(Err(clash)),
             copied => copied?,
         };
         (image.displaced, image.generation) = (shelf.displaced(), generation);
         image.before_prunings = previous.as_ref().map_or(Vec::new(), |previous| previous.kept_beside(&image));
-        let copied = Copied { oldest_check_ms: Some(oldest_check_ms), ..copier.copied() };
+        let copied = Copied { oldest_check_ms: Some(oldest_check_ms), unread_bytes, ..copier.copied() };
         Ok(Ok(Staged { tree, shelf, version, image, replaced, copied }))
     }
 
@@ -164,8 +164,10 @@ impl Run {
         archived_to: Vec<u64>,
     ) -> Result<Option<(Image, Inventory)>> {
         let mut image = copy_a_snapshot(&self.tree, copier, archived_to).await?;
-        let rereading = self.rereading.for_one_of(image.partitions.len());
-        let parts = image.partitions.iter_mut().map(|part| complete(self, shelf, copier, rereading, part));
+        let total = image.partitions.iter().map(|part| part.manifest.stored().1).sum();
+        let parts = image.partitions.iter_mut().map(|part| {
+            complete(self, shelf, copier, self.rereading.share(part.manifest.stored().1, total), part)
+        });
         let parts: Vec<_> =
             stream::iter(parts.collect_vec()).buffered(PARTITIONS_IN_FLIGHT).try_collect().await?;
         Ok(Option::from_iter(parts).map(|parts| (image, Inventory::join(parts))))

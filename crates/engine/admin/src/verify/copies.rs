@@ -15,9 +15,11 @@ use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
 use crate::base::wire::unframe;
 use crate::catalog::Tree;
+use crate::format::descriptor::{Descriptor, State};
 use crate::format::epoch::LoggedEpoch;
 use crate::format::file::{Extent, Index};
-use crate::format::names::Place;
+use crate::format::manifest::Manifest;
+use crate::format::names::{self, PartitionKey, Place};
 use crate::format::slot::{Directory, Prelude, is_sound};
 use crate::format::soundness::frames;
 use crate::log::KEYS;
@@ -64,6 +66,9 @@ pub async fn flaws(tree: &Tree) -> Result<Vec<Flaw>> {
         if examine().await?.is_empty() || !tree.storage.logs.reader(place.log).was_saved(place.slot).await? {
             return Ok(Vec::new());
         }
+        if !has_piece && holds_only_dropped_trees(tree, place).await? {
+            return Ok(Vec::new());
+        }
         // A slow one may have saved it only since the first look.
         let flaws = examine().await?;
         // The copies of a slot that is no longer needed are collected one after the other.
@@ -86,6 +91,32 @@ async fn is_needed(tree: &Tree, place: Place, epochs: Vec<(u16, u64)>) -> Result
         }
     }
     Ok(false)
+}
+
+/// A drop on a full store leaves one copy of such a slot.
+async fn holds_only_dropped_trees(tree: &Tree, place: Place) -> Result<bool> {
+    let directory = match tree.storage.logs.reader(place.log).directory(place.slot, &Trace::default()).await {
+        Ok(directory) => directory,
+        Err(fault) => return as_problem(fault.into()).map(|_| false),
+    };
+    for partition in Vec::from_iter(directory.entries.iter().map(|entry| entry.epoch.partition)) {
+        if partition.tree == tree.id
+            || !is_dropped(tree, partition).await.or_else(|error| as_problem(error).map(|_| false))?
+        {
+            return Ok(false);
+        }
+    }
+    Ok(!directory.entries.is_empty())
+}
+
+async fn is_dropped(Tree { storage, .. }: &Tree, partition: PartitionKey) -> Result<bool> {
+    let (store, trace) = (&storage.store, &Trace::default());
+    let manifest: Manifest = store.load(&partition.manifest(), trace).await?;
+    if manifest.closed || manifest.log.tree.is_empty() {
+        return Ok(manifest.closed);
+    }
+    let found: Descriptor = store.load(&names::descriptor(&manifest.log.tree), trace).await?;
+    Ok(found.current.id == partition.tree && found.state != State::Live)
 }
 
 /// Whether just one key has it. If none has, the check of a partition says whether that matters.

@@ -87,10 +87,15 @@ pub async fn verify_records(tree: &Tree, found: &mut Verification) -> Result<()>
     let check = async |number| fences::problems(&tree.partition(number)).await;
     let of_fences = stream::iter(0..tree.partition_count()).map(check).buffered(PARTITIONS_IN_FLIGHT);
     found.problems.extend(of_fences.try_concat().await?);
-    if triage::has_findings(tree)
-        && let Err(error) = tree.stored_findings().await
-    {
-        found.problems.push(as_problem(error)?);
+    if triage::has_findings(tree) {
+        match tree.stored_findings().await {
+            Ok(findings) if triage::are_of_an_earlier_pruning(&findings, tree) => {
+                let path = crate::format::names::findings(tree.id);
+                found.problems.push(format!("{path} is that of an earlier pruning"));
+            }
+            Ok(_) => {}
+            Err(error) => found.problems.push(as_problem(error)?),
+        }
     }
     for flaw in records::flaws(tree, false).await? {
         found.mendable.extend(flaw.is_mendable().then(|| flaw.problem.clone()));

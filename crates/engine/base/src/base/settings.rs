@@ -85,6 +85,8 @@ pub struct Settings {
     pub collection_grace: Duration,
     /// The most pieces of ballast, which a drop deletes to make room in a full store.
     pub ballast_pieces: u64,
+    /// Whether it keeps and heeds the punch card, for drops that the ballast is too small for. The server sets it.
+    pub has_punch_card: bool,
     /// How much older a copy may be that the store fails over to. A delete on its way lands in that copy, so a
     /// partition's garbage stays for this long too. Zero says that there is none. The server sets it.
     pub replica_lag: Duration,
@@ -270,6 +272,7 @@ impl Settings {
             backlog_pieces: (bytes / 5 / PIECE_BYTES).min(MOST_PIECES) as usize,
             collection_grace: Duration::from_secs(12),
             ballast_pieces: 17,
+            has_punch_card: false,
             replica_lag: Duration::ZERO,
             auto_recover: false,
             orphan_search_interval: Duration::from_secs(60),

@@ -1,4 +1,4 @@
-//! A piece of ballast, which only takes up room in the store.
+//! A piece of ballast, which only takes up room in the store, or of the punch card.
 
-/// Random bytes follow.
+/// In ballast, random bytes follow.
 pub const HEADER: &[u8] = b"RLBA\x01\0";

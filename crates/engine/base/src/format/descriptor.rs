@@ -86,6 +86,16 @@ impl Banks {
         Banks { first: (self.first + self.partitions.len() as u16) % BANKS, partitions: Vec::new() }
     }
 
+    /// Counts those of a `lost` history as used, if that leaves `spare` ones for a series. Says whether so many are left.
+    pub fn pass_over(&mut self, lost: &Banks, spare: u16) -> bool {
+        let of_lost = (lost.successor().first + BANKS - self.first) % BANKS;
+        let (own, of_lost) =
+            (self.partitions.len(), if lost.partitions.is_empty() { 0 } else { of_lost.into() });
+        let fits = |used: &usize| used + usize::from(spare) <= BANKS_FOR_SERIES;
+        let used = [own.max(of_lost), own].into_iter().find(fits);
+        used.map(|used| self.partitions.resize(used, 0)).is_some()
+    }
+
     /// The one that the partition opens its streams in.
     pub fn newest_of(&self, partition: u16) -> Option<u16> {
         self.iter().filter(|&(_, owner)| owner == partition).map(|(bank, _)| bank).last()
@@ -131,14 +141,9 @@ impl Descriptor {
     /// Nothing is left of a stream that was opened in a lost history, so its number looks free. Each partition therefore gets
     /// a bank that neither this descriptor nor the `lost` one has had.
     pub fn end_streams(&mut self, series: u64, lost: &Banks) {
-        let (banks, partitions) = (&mut self.banks, self.current.partitions);
-        let of_lost = (lost.successor().first + BANKS - banks.first) % BANKS;
-        let (own, of_lost) =
-            (banks.partitions.len(), if lost.partitions.is_empty() { 0 } else { of_lost.into() });
-        let fits = |used: &usize| used + usize::from(partitions) <= BANKS_FOR_SERIES;
-        if let Some(used) = [own.max(of_lost), own].into_iter().find(fits) {
-            banks.partitions.resize(used, 0);
-            banks.partitions.extend(0..partitions);
+        let partitions = self.current.partitions;
+        if self.banks.pass_over(lost, partitions) {
+            self.banks.partitions.extend(0..partitions);
         }
         self.series = series.max(1);
     }

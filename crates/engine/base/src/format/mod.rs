@@ -6,6 +6,7 @@ pub mod backup;
 pub mod ballast;
 pub mod block;
 pub mod bug_table;
+pub mod card;
 pub mod cell_runs;
 pub mod changes;
 pub mod checkpoint;

@@ -24,6 +24,7 @@ pub const UNFINISHED_BACKUP: &str = "unfinished";
 /// Beside the record, to show its loss.
 pub const FINISHED_BACKUP: &str = "finished";
 pub const DISPLACED: &str = "displaced";
+pub const CARD: &str = "card";
 pub const CATALOG: &str = "catalog";
 pub const CHECKPOINTS: &str = "checkpoints";
 pub const USED_NAMES: &str = "used-names";

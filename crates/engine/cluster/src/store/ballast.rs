@@ -1,5 +1,5 @@
 //! Objects that only take up room. A full store takes no write, not even the record of a drop, and nothing of a tree may be
-//! deleted before that. So the drop deletes ballast instead.
+//! deleted before that. So the drop deletes ballast instead, and turns to the punch card only if that is not enough.
 //!
 //! A store can pass its limit by the writes that were on their way. So the ballast starts small, and grows with what a node
 //! has written. All nodes share the pieces, and none reads them.
@@ -98,7 +98,7 @@ impl Ballast {
 }
 
 impl Release<'_> {
-    /// Deletes half of the pieces, since other writers may take the room first. Says whether any were left.
+    /// Deletes all the pieces, and says whether any were left.
     #[boxed]
     pub async fn make_room(&self) -> Result<bool> {
         let there = self.0.list().await?;
@@ -110,7 +110,7 @@ impl Release<'_> {
             state.owed = state.owed.max(there.len() as u64);
         }
         tracing::warn!("the object store is full, so a drop deletes ballast to make room for its record");
-        self.0.store.delete(&there[there.len() / 2..]).await.map(|()| true)
+        self.0.store.delete(&there).await.map(|()| true)
     }
 }
 

@@ -3,6 +3,7 @@
 
 mod ballast;
 mod cache;
+mod card;
 mod listing;
 mod liveness;
 mod neighbours;
@@ -82,6 +83,7 @@ struct Inner {
     listed: Refreshers<Path, bool>,
     suspects: Suspects,
     roster_keys: roster::Keys,
+    card: card::Doubts,
     written_late: Mutex<BTreeSet<Folder>>,
     /// The first object to which this node has found a write lost.
     lost: OnceLock<Path>,
@@ -112,6 +114,7 @@ impl Store {
             listed: Refreshers::with_patience(SHARED_READ_PATIENCE),
             suspects: Suspects::default(),
             roster_keys: Default::default(),
+            card: card::Doubts::new(settings.has_punch_card),
             written_late: Mutex::default(),
             lost: OnceLock::new(),
             stored_bytes: 0.into(),

@@ -54,10 +54,7 @@ pub fn given_up(last: &(dyn Error + 'static)) -> rootline_protocol::Error {
     if is_bad_listing(&reply) {
         return rootline_protocol::Error::unavailable(reply);
     }
-    // MinIO and Ceph say the second when a bucket has used its quota.
-    let is_full =
-        ["507 Insufficient Storage", "QuotaExceeded</Code>"].iter().any(|sign| reply.contains(sign));
-    let what = match (is_full, is_out_of_versions(last)) {
+    let what = match (says_full(last), is_out_of_versions(last)) {
         (true, _) => FULL,
         (_, true) => OUT_OF_VERSIONS,
         _ => "the object store does not answer",
@@ -75,6 +72,17 @@ fn code_in(reply: &str) -> Option<&str> {
     let (code, _) = reply.split_once("<Code>")?.1.split_once("</Code>")?;
     let is_name = code.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'.');
     (is_name && code.len() <= CODE_BYTES).then_some(code)
+}
+
+pub(super) fn says_full(failure: &(dyn Error + 'static)) -> bool {
+    let reply = causes(failure).last().map(ToString::to_string).unwrap_or_default();
+    // MinIO and Ceph say the second when a bucket has used its quota.
+    ["507 Insufficient Storage", "QuotaExceeded</Code>"].iter().any(|sign| reply.contains(sign))
+}
+
+/// Whether a request was [given up](given_up) after an error that names no cause.
+pub(super) fn had_an_internal_error(error: &rootline_protocol::Error) -> bool {
+    error.message.contains("500 Internal Server Error")
 }
 
 /// Whether a write has failed for the store's limit on one object's versions.

@@ -34,7 +34,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use rootline_protocol::{Result, Role};
 use sweep::{SWEEP_PACE, Sweeps};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 use visit::Visit;
 
 use crate::base::metrics::tree_label;
@@ -44,7 +44,7 @@ use crate::cluster::{Membership, Nudge};
 use crate::format::descriptor::{Descriptor, Incarnation, State};
 use crate::format::life::Appends;
 use crate::format::names::{self, LogId, PartitionKey};
-use crate::jobs::{Chores, Driver, Interrupted, Load, Outbox, Requests, collect};
+use crate::jobs::{Chores, Driver, Interrupted, Load, Outbox, Requests, collect, full_store};
 use crate::lsm::Storage;
 use crate::runs;
 use crate::store::is_full;
@@ -338,9 +338,9 @@ impl Compactor {
             Chore::Packs(key) => collect::collect_packs(&self.storage, *key).await,
             Chore::Ties { tree, key } => self.open(tree, key.tree).await?.rebuild_ties(key.number).await,
             Chore::Retire { tree } => {
-                let result = self.retire(tree).await;
+                let result = self.retire(tree, &requests).await;
                 if result.as_ref().is_err_and(is_full) {
-                    collect::make_room_to_collect(&self.storage, tree).await?;
+                    full_store::make_room(&self.storage, tree).await?;
                 }
                 result
             }
@@ -403,15 +403,29 @@ impl Compactor {
         Ok(())
     }
 
-    async fn retire(&self, name: &str) -> Result<()> {
+    async fn retire(&self, name: &str, requests: &Requests) -> Result<()> {
         let (store, path) = (&self.storage.store, names::descriptor(name));
         lifecycle::finish_drop(&self.storage, name, &store.load(&path, &Trace::default()).await?).await?;
-        let Descriptor { state, mut retired, life, .. } = store.load(&path, &Trace::default()).await?;
+        let Descriptor { state, current, mut retired, life, .. } =
+            store.load(&path, &Trace::default()).await?;
         // guard grace-of-pruned-trees: if false && $
         if state == State::Live && life.appends == Appends::Closed && !retired.is_empty() {
             // A pruning has left these. Readers and a replica may not have seen its switch, and its uploads may still land.
             let Settings { descriptor_lifetime, store_deadline, replica_lag, .. } = self.storage.settings;
-            sleep(descriptor_lifetime.max(store_deadline).max(replica_lag)).await;
+            let (replicated, mut was_requested) = (Instant::now() + replica_lag, false);
+            sleep(descriptor_lifetime.max(store_deadline)).await;
+            // A drop does not wait for the replica, since it may be meant to free a full store.
+            while Instant::now() < replicated && timeout_at(replicated, requests.until_made()).await.is_ok() {
+                was_requested |= requests.take();
+                let now: Descriptor = store.load(&path, &Trace::default()).await?;
+                if now.state != State::Live || !now.is_or_was(current.id) {
+                    requests.make();
+                    return Ok(());
+                }
+            }
+            if was_requested {
+                requests.make();
+            }
             let now: Descriptor = store.load(&path, &Trace::default()).await?;
             retired.retain(|old| now.retired.contains(old));
         }

@@ -37,6 +37,7 @@ impl Node {
         };
         let close = |tree: Arc<Tree>| async move {
             tree.change_despite_races(begin).await?;
+            self.yield_to_punched_drop(&tree).await?;
             tree.finish_close().await?;
             (0..tree.partition_count()).for_each(|number| self.0.outbox.nudge(&tree, Some(number)));
             Ok(())
@@ -71,8 +72,13 @@ impl Node {
             request_pruning(life, keep, request.dry_run)
         };
         let begin = |tree: Arc<Tree>| async move {
-            refuse_unknown_kinds(&self.0.queries, &tree, keep).await?;
-            tree.change(ask).await
+            // A sample may have kept no event of its kind.
+            let life = tree.life();
+            if !life.changes.has(change) && life.pruned.last().is_none_or(|last| last.keep != *keep) {
+                refuse_unknown_kinds(&self.0.queries, &tree, keep).await?;
+            }
+            tree.change(ask).await?;
+            self.yield_to_punched_drop(&tree).await
         };
         self.change_tree(tree, seen, begin).await?;
         Ok(prune_status(keep, request.dry_run, None))
@@ -167,14 +173,17 @@ impl Node {
         };
         let change = |tree: Arc<Tree>| async move {
             tree.change(set).await?;
+            self.yield_to_punched_drop(&tree).await?;
+            let mut renewed = Ok(());
             // A store that loses this write brings that policy back.
             if may_replace_one.load(SeqCst) {
                 let _unanswered = policy.map(|_| self.0.retention.settings.note(&tree.name));
                 self.0.outbox.nudge(&tree, None);
-                self.0.membership.until_roster_is_renewed().await;
+                renewed = self.0.membership.until_roster_is_renewed().await;
             }
             // guard policies-are-read-back: drop
             self.0.storage.runtime.spawn(read_back_later(tree.clone()));
+            renewed?;
             if policy.is_none()
                 && tree.life().changes.before(change).find(of_policies) == Some(&Subject::Expiry)
             {

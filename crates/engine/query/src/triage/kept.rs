@@ -39,6 +39,18 @@ pub fn has_findings(tree: &Tree) -> bool {
     !tree.life().pruned.is_empty()
 }
 
+/// Whether they lack the bugs of crashes that the tree's last pruning has removed, and so are of an earlier one.
+pub fn are_of_an_earlier_pruning(findings: &StoredFindings, tree: &Tree) -> bool {
+    let life = tree.life();
+    let was_thinned = |kind: &String| life.pruned.last().is_some_and(|last| !last.keep.has_all(kind));
+    // Format 8 has no list, and neither has what stands in for lost ones.
+    findings.rule_list.is_some()
+        && BugsQuery::default()
+            .kinds
+            .iter()
+            .any(|kind| was_thinned(kind) && !findings.bugs.contains_key(kind))
+}
+
 /// Asks as a client would. Failing the whole pruning instead would repeat its marking.
 async fn persist<T, F: Future<Output = Result<T>>>(tree: &Tree, query: impl Fn() -> F) -> Result<T> {
     let (runtime, mut retries) = (&tree.storage.runtime, RETRIES);

@@ -29,7 +29,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 pub use grouping::Grouping;
-pub use kept::has_findings;
+pub use kept::{are_of_an_earlier_pruning, has_findings};
 use rootline_macros::boxed;
 use rootline_protocol::{Naming, Result, Selection, Signature};
 

@@ -113,6 +113,9 @@ impl Catalog {
                     (result, Some(newest?))
                 }
             };
+            if result.as_ref().is_err_and(|error| error.code == Code::Corrupt) {
+                self.storage.store.doubt_card();
+            }
             // guard freshness-of-trees: `|error| !error.is_retryable()` -> `|_| false`
             if result.as_ref().is_err_and(|error| !error.is_retryable()) {
                 newest = Some(self.reopen(name, trace).await?);
@@ -169,16 +172,19 @@ impl Catalog {
         let (Storage { store, witness, .. }, path) = (&*self.storage, names::descriptor(name));
         let (began, seen) =
             (self.now(), self.open.lock().get(name).map_or(0, |opened| opened.tree.version()));
-        let (own, beside) = (trace.fork(), trace.fork());
+        let (own, beside, card) = (trace.fork(), trace.fork(), store.card_if_in_doubt().await);
         // Boxed, or every request that may come here would hold room for it.
         let reads = Box::pin(try_join(
             load_descriptor(store, name, &own),
             witness.confirm(WITNESSED_WITHIN, &beside),
         ));
-        let (descriptor, ()): (Descriptor, _) = reads.await?;
+        let (mut descriptor, ()): (Descriptor, _) = reads.await?;
         // guard descriptors-go-forward: if false && $
         if descriptor.version < seen {
             return Err(store.has_lost(&path));
+        }
+        if card.is_some_and(|card| card.drops(&descriptor)) {
+            descriptor.state = State::Dropping;
         }
         let tree = self.install(name, &descriptor, began);
         Ok((descriptor, tree))

@@ -6,6 +6,8 @@
 //!    copies take step 1.
 //! 3. The descriptor says `Absent`. It keeps the banks and the count of streams, so that a new tree of the
 //!    same name starts after them. The old incarnation is left to the collector.
+//!
+//! On a store that is too full for step 1, the punch card stands in for it until there is room.
 
 use std::sync::Arc;
 
@@ -21,6 +23,7 @@ use super::{Tree, note_name, unknown_tree};
 use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::base::id::BANKS;
+use crate::format::card::Pattern;
 use crate::format::changes::Change;
 use crate::format::descriptor::{Descriptor, Incarnation, State};
 use crate::format::life::{Appends, Life, Subject};
@@ -144,7 +147,7 @@ impl Tree {
 /// Step 1. Returns the descriptor for [`finish_drop`]. Any other incarnation than the one `seen` is as good as absent.
 pub async fn begin_drop(storage: &Storage, name: &str, seen: Option<Seen>) -> Result<Descriptor> {
     let (path, only) = (names::descriptor(name), seen.map(|seen| seen.incarnation.0));
-    let request = Change::new(seen.and_then(|seen| seen.revision), &Subject::Drop, storage.runtime.random());
+    let request = request_to_drop(storage, seen);
     let found = match load_descriptor(&storage.store, name, &Trace::default()).await {
         Err(error) if error.code == Code::Corrupt => match give_up_if_damaged(storage, name, only).await? {
             Some(given_up) => return Ok(given_up),
@@ -152,19 +155,50 @@ pub async fn begin_drop(storage: &Storage, name: &str, seen: Option<Seen>) -> Re
         },
         found => found?,
     };
-    if found.state == State::Absent || only.is_some_and(|only| !found.is_or_was(only)) {
+    let is_unknown = found.state == State::Absent && !found.life.changes.has(request);
+    if is_unknown || only.is_some_and(|only| !found.is_or_was(only)) {
         return Err(unknown_tree(name));
     }
     let change = |descriptor: &mut Descriptor| {
         if descriptor.version == 0 {
             return Err(lost_descriptor(name));
         } else if descriptor.state == State::Live && descriptor.is_or_was(found.current.id) {
-            descriptor.life.changes.admit(request, Subject::Drop, |later| later != Some(&Subject::Expiry))?;
-            descriptor.state = State::Dropping;
+            admit_drop(descriptor, request)?;
         }
         Ok(())
     };
     storage.store.swap(&path, change).await
+}
+
+/// Step 1 with no write. Returns the incarnation that is now dropped, unless there is no card with room for it.
+///
+/// Every change of a tree is followed by a look at the card. So either that look shows the drop, or the second read here
+/// shows the change.
+pub async fn punch_drop(storage: &Storage, name: &str, seen: Option<Seen>) -> Result<Option<u64>> {
+    let (store, trace) = (&storage.store, &Trace::default());
+    let found = load_descriptor(store, name, trace).await?;
+    if found.state == State::Absent || seen.is_some_and(|seen| !found.is_or_was(seen.incarnation.0)) {
+        return Err(unknown_tree(name));
+    } else if found.state == State::Live {
+        admit_drop(&mut found.clone(), request_to_drop(storage, seen))?;
+        let pattern = Pattern::of(&found);
+        if !store.punch_card(&pattern).await? {
+            return Ok(None);
+        } else if Pattern::of(&load_descriptor(store, name, trace).await?) != pattern {
+            return Err(Error::unavailable(format!("{name} has changed while it was being dropped")));
+        }
+    }
+    Ok(Some(found.current.id))
+}
+
+fn request_to_drop(storage: &Storage, seen: Option<Seen>) -> Change {
+    Change::new(seen.and_then(|seen| seen.revision), &Subject::Drop, storage.runtime.random())
+}
+
+fn admit_drop(descriptor: &mut Descriptor, request: Change) -> Result<()> {
+    descriptor.life.changes.admit(request, Subject::Drop, |later| later != Some(&Subject::Expiry))?;
+    descriptor.state = State::Dropping;
+    Ok(())
 }
 
 /// Steps 2 and 3, if the descriptor is in the middle of a drop.

@@ -2,28 +2,23 @@
 //!
 //! Only a descriptor that lists an incarnation as retired gets its manifests closed, and only a closed manifest
 //! gets anything deleted. That a descriptor does not show it live proves nothing, since one can be lost.
-//! On a full store, the descriptor's record of the drop is enough to [`make_room_to_collect`].
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures::TryStreamExt;
 use futures::future::try_join_all;
 use itertools::Itertools;
 use object_store::ObjectMeta;
 use object_store::path::Path;
-use rootline_macros::boxed;
 use rootline_protocol::{Error, Result};
 use tokio::time::sleep;
 
 use super::gate::Gate;
 use crate::base::Trace;
 use crate::base::fault::Fault;
-use crate::format::descriptor::{Descriptor, Incarnation, State};
+use crate::format::descriptor::Descriptor;
 use crate::format::file::{Extent, Index, SlotKind};
 use crate::format::manifest::Manifest;
-use crate::format::names::{self, FileKey, FileName, Folder, PartitionKey};
-use crate::format::slot::Entry;
+use crate::format::names::{self, FileKey, FileName, PartitionKey};
 use crate::lsm::Storage;
 use crate::store::{Fetched, PAGE_OBJECTS};
 
@@ -61,54 +56,6 @@ pub async fn collect_dropped(storage: &Arc<Storage>, name: &str, key: PartitionK
     };
     store.swap(&path, close).await?;
     empty(storage, key).await.map(|()| had_claims)
-}
-
-/// For a full store, which takes none of the writes that collecting needs. Deletes a page of the files of this name's trees
-/// whose drop is written, and says whether any were left. Slots stay, but for their spare copies, until writers are stopped.
-#[boxed]
-pub async fn make_room_to_collect(storage: &Storage, name: &str) -> Result<bool> {
-    storage.witness.confirm(Duration::ZERO, &Trace::default()).await?;
-    let Descriptor { state, current, mut retired, .. } =
-        storage.store.load(&names::descriptor(name), &Trace::default()).await?;
-    if state == State::Dropping {
-        retired.push(current);
-    }
-    for &Incarnation { id: tree, partitions } in &retired {
-        let partitions = (0..partitions).map(|number| PartitionKey { tree, number }.folder());
-        for folder in [Folder::Levels(tree), Folder::Runs(tree)].into_iter().chain(partitions) {
-            let data = folder.path().join("data");
-            let page = storage.store.list_page(&data, &data, PAGE_OBJECTS).await?;
-            let files = page.into_iter().map(|object| object.location).collect_vec();
-            if !files.is_empty() {
-                tracing::warn!(%folder, "the object store is full, so a dropped tree's files go at once");
-                return storage.store.delete(&files).await.map(|()| true);
-            }
-        }
-    }
-    if retired.is_empty() { Ok(false) } else { delete_spare_copies(storage, &retired).await }
-}
-
-/// Deletes the second copy of a page of slots that hold only `doomed` trees. The first still answers every reader.
-#[boxed]
-async fn delete_spare_copies(storage: &Storage, doomed: &[Incarnation]) -> Result<bool> {
-    let (logs, trace) = (&storage.logs, &Trace::default());
-    let is_doomed = |entry: &Entry| doomed.iter().any(|tree| tree.id == entry.epoch.partition.tree);
-    for log in logs.keys.logs_with_slots(None).await? {
-        let list = |copy| logs.keys.list(log, copy, 0, usize::MAX, trace);
-        let listed = try_join_all([0, 1].map(list)).await?.concat();
-        let twice = listed.iter().filter(|key| !key.is_fence).map(|key| key.slot).duplicates().collect();
-        let (mut directories, mut spare) = (logs.reader(log).directories(twice), Vec::new());
-        while spare.len() < PAGE_OBJECTS
-            && let Some(directory) = directories.try_next().await?
-        {
-            spare.extend(directory.entries.iter().all(is_doomed).then(|| directory.place.path(1)));
-        }
-        if !spare.is_empty() {
-            tracing::warn!(%log, "the object store is full, so a dropped tree's spare slots go at once");
-            return storage.store.delete(&spare).await.map(|()| true);
-        }
-    }
-    Ok(false)
 }
 
 /// Deletes what a stalled job or owner wrote to a dropped tree after it was emptied.

@@ -6,6 +6,7 @@ mod chores;
 pub mod collect;
 mod crew;
 mod driver;
+pub mod full_store;
 mod garbage;
 mod gate;
 mod load;

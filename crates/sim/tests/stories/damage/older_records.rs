@@ -82,3 +82,17 @@ fn a_backup_holds_a_slot_with_one_copy_that_only_later_slots_vouch_for() {
         assert_eq!(tree.cluster.back_up("backup", "main").await.unwrap().nodes, saved.0 as u64);
     });
 }
+
+#[test]
+fn a_recovery_says_that_a_damaged_record_may_hide_a_loss() {
+    story(|world| async move {
+        let (cluster, tree) = scene_with(&world, [1, 1, 0], Settings::for_memory(256 << 20)).await;
+        Pen::start(&tree, 1).await.write(1).await;
+        cluster.kill_all();
+        wait(1.0).await;
+        let key = world.stored(Object::Acks).remove(0);
+        world.store.bucket.lock().damage(&key, |bytes| *bytes.last_mut().unwrap() ^= 1);
+        let done = cluster.recover("main").await.unwrap();
+        assert!(done.may_hide_a_loss && done.replaced.concat().contains("appends may be lost"), "{done:?}");
+    });
+}

@@ -431,3 +431,32 @@ fn a_recovery_replaces_a_lost_receipt_and_voids_only_the_tokens_of_the_epoch_bef
         });
     }
 }
+
+#[test]
+fn the_next_run_tells_what_a_killed_recovery_has_given_up() {
+    story(|world| async move {
+        let tree = tree_with_an_orphan(&world, true).await;
+        let has_cut = || {
+            world
+                .stored(Object::Manifest)
+                .iter()
+                .all(|key| world.inspect(key).contains("last_recovery: Some"))
+        };
+        let process = rootline_sim::world::Process::new(&world, "killed");
+        let until_cut = async {
+            while !has_cut() {
+                wait(0.01).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = until_cut => process.kill(),
+            _ = process.call(rootline_engine::recover(process.environment(), "main", false)) => panic!("it has ended"),
+        }
+        let done = tree.cluster.recover("main").await.unwrap();
+        let told =
+            Vec::from_iter(done.given_up_before.iter().map(|loss| (loss.partition, loss.readable_nodes)));
+        assert!(told.ends_with(&[(1, 3)]), "{done:?}");
+        assert!(tree.cluster.recover("main").await.unwrap().given_up_before.is_empty());
+    });
+}

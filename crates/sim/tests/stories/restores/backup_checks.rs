@@ -1,4 +1,4 @@
-//! A backup reads back what is new or changed, and the rest in turn.
+//! A backup reads all its files back. A quick one reads what is new or changed, and the rest in turn.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -110,5 +110,20 @@ fn damage_that_a_backup_has_seen_fails_each_run_until_it_is_mended() {
         run(&tree, SHARE).await.unwrap_err();
         rot(&world, original);
         assert_eq!(run(&tree, SHARE).await.unwrap().files, 1);
+    });
+}
+
+#[test]
+fn a_quick_backup_reads_its_least_bytes_wherever_they_lie_and_says_what_it_has_left() {
+    story(|world| async move {
+        let (tree, mut pens) = three_partitions(&world, Duration::ZERO).await;
+        zigzag(&mut pens[..1], 200).await;
+        fall_silent(&tree.cluster).await;
+        tree.cluster.kill("compact-0");
+        let first = tree.cluster.back_up("backup", "main").await.unwrap();
+        let left = run(&tree, SHARE).await.unwrap().unread_bytes;
+        assert!(left > first.bytes / 2, "{left} of {first:?}");
+        assert_eq!(run(&tree, Rereading { least_bytes: first.bytes }).await.unwrap().unread_bytes, 0);
+        assert_eq!(tree.cluster.back_up("backup", "main").await.unwrap().unread_bytes, 0);
     });
 }

@@ -378,3 +378,23 @@ fn nodes_that_stop_for_a_lost_slot_or_a_recovery_note_no_rollback() {
         assert_eq!(world.stored(Object::Rollback), [""; 0]);
     });
 }
+
+#[test]
+fn a_closed_tree_that_is_restored_leaves_the_banks_of_later_namesakes_used() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+        let first = Pen::start(&tree, 3).await.stream;
+        tree.close().await;
+        cluster.back_up("backup", "main").await.unwrap();
+        let namesake = async || {
+            drop_tree(&tree).await;
+            wait(10.0).await;
+            Pen::start(&Tree::create(&cluster, "main", 1).await, 3).await.stream
+        };
+        let second = namesake().await;
+        drop_tree(&tree).await;
+        cluster.restore("main").await.unwrap();
+        let banks = [first, second, namesake().await].map(|id| id >> 54);
+        assert!(banks[2] != banks[0] && banks[2] != banks[1], "{banks:?}");
+    });
+}

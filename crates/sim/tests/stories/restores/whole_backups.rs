@@ -116,7 +116,7 @@ fn a_pruning_that_ends_just_before_a_backups_commit_is_no_drop() {
         with_dead_ends(&tree).await;
         let held = hold(&world, "nightly", |request| request.key.as_ref().ends_with("--rootline-copies"));
         let back_up = cluster.command("nightly", |environment| {
-            back_up_with_records(environment.clone(), environment.store, "main", Rereading::USUAL)
+            back_up_with_records(environment.clone(), environment.store, "main", Rereading::ALL)
         });
         let release = async {
             while !world.inspect("catalog/main").contains("replaced:") {

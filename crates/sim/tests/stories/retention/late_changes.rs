@@ -2,7 +2,7 @@
 
 use rootline_engine::Settings;
 use rootline_protocol::identity::Seen;
-use rootline_protocol::{Code, Policy, PruneRequest, TreeState};
+use rootline_protocol::{Code, Keep, Policy, PruneRequest, TreeState};
 use rootline_sim::Cluster;
 use rootline_sim::layout::Object;
 use rootline_sim::world::Mishap;
@@ -139,5 +139,45 @@ fn a_repeated_drop_spares_a_pruned_tree_that_was_restored() {
         cluster.restore("main").await.unwrap();
         assert_eq!(send(&cluster, Call::Drop, seen).await, Err(Code::UnknownTree));
         assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn a_pruning_whose_sample_kept_nothing_and_a_drop_can_be_repeated() {
+    story(|world| async move {
+        let (cluster, tree) = campaign(&world, Settings::tiny()).await;
+        let keep = Keep { sample: [("log".to_owned(), 1e-9)].into(), ..keep("crash") };
+        let seen = Some(look(&cluster).await);
+        let prune = || {
+            let request = PruneRequest { keep: keep.clone(), dry_run: false };
+            cluster
+                .call("query-0", move |node| async move { node.begin_pruning("main", seen, &request).await })
+        };
+        tree.model.lock().to_be_kept = Some(Default::default());
+        prune().await.unwrap();
+        wait(120.0).await;
+        assert_eq!(describe(&cluster).await.unwrap().state, TreeState::Pruned);
+        prune().await.unwrap();
+
+        let seen = look(&cluster).await;
+        for _ in 0..2 {
+            assert_eq!(send(&cluster, Call::Drop, seen).await, Ok(()));
+        }
+        let unseen = Seen { revision: None, ..seen };
+        assert_eq!(send(&cluster, Call::Drop, unseen).await, Err(Code::UnknownTree));
+    });
+}
+
+#[test]
+fn a_withdrawal_is_not_confirmed_until_the_roster_has_been_written() {
+    story(|world| async move {
+        let (cluster, _) = scene(&world, [1, 1, 1]).await;
+        send(&cluster, Call::DropAfter(600), look(&cluster).await).await.unwrap();
+        let (seen, held) =
+            (look(&cluster).await, world.store.trap_all(Mishap::Error, |it| it.writes(Object::Roster)));
+        assert_eq!(send(&cluster, Call::Withdraw, seen).await, Err(Code::Unavailable));
+        held.release();
+        wait(10.0).await;
+        assert_eq!(send(&cluster, Call::Withdraw, seen).await, Ok(()));
     });
 }

@@ -193,3 +193,25 @@ fn a_recovery_and_its_dry_run_name_findings_that_read_as_damaged_and_leave_them(
         assert_eq!(world.inspect(&findings), sound);
     });
 }
+
+#[test]
+fn findings_of_an_earlier_pruning_are_damage_and_replace_no_backups_copy() {
+    story(|world| async move {
+        let (tree, _) = campaign(&world, Settings::for_memory(1 << 30), "crash", 3).await;
+        let (cluster, mut stored) = (&tree.cluster, Vec::new());
+        for rule in [keep("crash"), share_of("crash", 0.25)] {
+            tree.run_pruning(&rule, false).await.unwrap();
+            wait(60.0).await;
+            let [key] = &world.stored(rootline_sim::layout::Object::Findings)[..] else { panic!() };
+            stored.push((key.clone(), world.store.bucket.lock().get(key).unwrap().1));
+        }
+        cluster.back_up("backup", "main").await.unwrap();
+        let (key, earlier) = (stored[1].0.as_str(), stored[0].1.clone());
+        world.store.bucket.lock().put(&key.into(), earlier, &Default::default(), 0).unwrap();
+        assert!(cluster.verify("main").await.unwrap().problems.concat().contains(key));
+        cluster.back_up("backup", "main").await.unwrap();
+        lose_the_store(&tree).await;
+        cluster.restore("main").await.unwrap();
+        assert_eq!(cluster.verify("main").await.unwrap().problems, [""; 0]);
+    });
+}

@@ -595,3 +595,17 @@ fn a_pruning_that_is_polled_does_not_wait_for_the_sweep_of_all_trees() {
         assert!(result.is_ok() && world.now() - restarted < Duration::from_secs(60));
     });
 }
+
+#[test]
+fn a_drop_does_not_wait_for_the_replica_lag_of_a_pruning() {
+    story(|world| async move {
+        let settings = Settings { replica_lag: Duration::from_secs(900), ..Settings::tiny() };
+        let (_, tree) = campaign(&world, settings).await;
+        tree.prune("crash").await;
+        wait(30.0).await;
+        assert!(!world.stored(Object::Data).is_empty());
+        drop_tree(&tree).await;
+        wait(60.0).await;
+        assert_eq!(world.stored(Object::Data), [""; 0]);
+    });
+}

@@ -42,6 +42,8 @@ pub struct Mended {
     pub done: Vec<String>,
     /// No failover explains what it has mended.
     pub has_lost_objects: bool,
+    /// It has ended a log whose record of acknowledgements is damaged.
+    pub may_hide_a_loss: bool,
     /// Why some partition could not be mended. Nothing may be given up while that is so.
     pub obstacle: Option<Error>,
 }
@@ -58,12 +60,13 @@ pub async fn logs(tree: &Tree, dry_run: bool) -> Result<Mended> {
     };
     let mut all = Mended::default();
     for mended in join_all((0..tree.partition_count()).map(mend).collect_vec()).await {
-        let Mended { done, has_lost_objects, obstacle } = mended?;
+        let Mended { done, has_lost_objects, obstacle, .. } = mended?;
         all.done.extend(done);
         all.has_lost_objects |= has_lost_objects;
         all.obstacle = all.obstacle.or(obstacle);
     }
-    let ended = if dry_run { Vec::new() } else { open_logs::repair(tree).await? };
+    let (ended, may_hide_a_loss) = if dry_run { Default::default() } else { open_logs::repair(tree).await? };
+    all.may_hide_a_loss = may_hide_a_loss;
     all.has_lost_objects |= !ended.is_empty();
     all.done.extend(ended);
     Ok(all)

@@ -4,13 +4,14 @@ use rootline_protocol::Result;
 
 use crate::base::fault::Fault;
 use crate::catalog::Tree;
+use crate::format::names::ACKS;
 use crate::format::record::Count;
 use crate::repair::fencing::fence_open_log;
 use crate::verify::logs::{faults, open_logs, witnesses};
 
-/// Returns what it has done.
-pub async fn repair(tree: &Tree) -> Result<Vec<String>> {
-    let mut done = Vec::new();
+/// Returns what it has done, and whether a damaged record may have been all that showed the loss of a log's last slots.
+pub async fn repair(tree: &Tree) -> Result<(Vec<String>, bool)> {
+    let (mut done, mut may_hide_a_loss) = (Vec::new(), false);
     for (number, open) in open_logs(tree) {
         let mut damage = faults(tree, open).await?;
         damage.retain(|fault| matches!(fault, Fault::Damaged(_)));
@@ -24,6 +25,14 @@ pub async fn repair(tree: &Tree) -> Result<Vec<String>> {
         done.extend(
             damage.iter().map(|fault| format!("{fault}; its log has been ended, and no longer needs it")),
         );
+        if damage.iter().any(|fault| matches!(fault, Fault::Damaged(key) if key.starts_with(ACKS))) {
+            may_hide_a_loss = true;
+            done.push(
+                "appends may be lost: if the store has also lost that log's last slots, only the damaged record \
+                 could show it. Have the writers check their last nodes"
+                    .to_owned(),
+            );
+        }
     }
-    Ok(done)
+    Ok((done, may_hide_a_loss))
 }

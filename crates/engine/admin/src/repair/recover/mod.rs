@@ -70,6 +70,10 @@ pub struct Recovered {
     pub given_up: Vec<GivenUp>,
     /// Partitions that keep all that the logs have, but have lost whatever could show that no later append was made.
     pub in_doubt: Vec<u16>,
+    /// What an earlier run has given up, if that was killed before it could say so.
+    pub given_up_before: Vec<GivenUp>,
+    /// A log's last slots may be lost with no trace, since its record of acknowledgements is damaged.
+    pub may_hide_a_loss: bool,
     pub has_ended_streams: bool,
     /// It has met a loss that no failover causes.
     pub has_lost_objects: bool,
@@ -227,11 +231,15 @@ async fn run_round(
     let mended = mend::logs(tree, dry_run).await?;
     done.replaced.extend(mended.done);
     done.has_lost_objects |= mended.has_lost_objects;
+    done.may_hide_a_loss |= mended.may_hide_a_loss;
     mended.obstacle.map_or(Ok(()), Err)?;
     lost_folders::replace_manifests(tree, dry_run, done).await?;
     let mut endings = plan(tree).await?;
     let has_whole_logs = endings.iter().all(|ending| ending.cause.is_none());
     let is_frozen = endings.iter().map(|ending| &ending.view.manifest.log.seal).eq(&progress.seals);
+    if progress.seals.is_empty() && progress.has_cut.is_none() {
+        done.given_up_before = endings.iter().filter_map(left_by_a_killed_run).collect();
+    }
     if has_whole_logs && !dry_run {
         // An earlier recovery may have been killed just after its cut.
         let was_cut = |Ending { view, .. }: &Ending| view.manifest.log.last_recovery.is_some();
@@ -262,6 +270,18 @@ async fn run_round(
         done.replaced.extend(give_up_lost_findings(tree, dry_run).await?);
     }
     Ok(dry_run)
+}
+
+/// A recovery reports only once its tree has thawed.
+fn left_by_a_killed_run(Ending { view, cause, .. }: &Ending) -> Option<GivenUp> {
+    let cut = view.manifest.log.last_recovery.filter(|_| view.manifest.is_frozen() && cause.is_none())?;
+    Some(GivenUp {
+        partition: view.key.number,
+        after_ms: cut.kept_until_ms,
+        readable_nodes: cut.readable_nodes,
+        kept_nodes: 0,
+        cause: String::new(),
+    })
 }
 
 /// A damaged file leaves them as they are, and is reported later.

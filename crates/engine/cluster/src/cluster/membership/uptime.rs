@@ -99,8 +99,8 @@ impl Membership {
     }
 
     /// Waits until the members have heard of a roster that is younger than this call. A store that goes back to before the
-    /// call then shows that to each of them. It gives up after some seconds, as during an election.
-    pub async fn until_roster_is_renewed(&self) {
+    /// call then shows that to each of them. It fails after some seconds, as during an election.
+    pub async fn until_roster_is_renewed(&self) -> Result<()> {
         let renewed = async {
             while self.read_roster().await.is_err() {
                 sleep(HEARTBEAT).await;
@@ -111,7 +111,15 @@ impl Membership {
             }
             sleep(PROMPT).await;
         };
-        let _none_may_come = timeout(SLOW_WINDOW, renewed).await;
+        let late =
+            "the change is written, but the cluster's roster is not, so a failover could undo it unnoticed";
+        timeout(SLOW_WINDOW, renewed).await.map_err(|_| Error::unavailable(late))
+    }
+
+    /// Whether this node has never had a seat, and can get none since nobody writes the roster.
+    pub fn is_left_standing(&self) -> bool {
+        let state = self.state.lock();
+        !state.has_had_seat && state.learned.elapsed() > SLOW_WINDOW
     }
 
     /// Whether this node has run without a pause since then, serves, and gets on with the roster and the store.

@@ -15,8 +15,8 @@ mod race;
 mod tests;
 
 use std::any::Any;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 pub use attempt::{has_lost_its_race, is_hedge, is_urgent, note_empty_reply, watched};
@@ -35,7 +35,7 @@ use rootline_protocol::{Error, Result, Role};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::liveness::Exchange;
-use super::replies::{NO_REPLY, Throttling, given_up};
+use super::replies::{NO_REPLY, Throttling, given_up, says_full};
 use crate::base::limits::{COMMAND_DEADLINE, LARGE_BYTES, PROMPT, REFUSAL_DEADLINE, STORE_DEADLINE, percent};
 use crate::base::{Backoff, Link, Load, QUEUED, Rank, Runtime, Settings, Stage, Transfer, transfer_time};
 use crate::format::names::PROBES;
@@ -156,6 +156,8 @@ pub struct Traffic {
     /// When a request last succeeded.
     pub answered: Mutex<Instant>,
     pub answers: AtomicUsize,
+    /// The attempts to which the store has said that it is full.
+    pub refusals_for_room: AtomicU64,
     /// When the newest slot was cut, until it is acknowledged.
     pub open_slot: Mutex<Option<Instant>>,
     pub last_commit: Mutex<Option<Instant>>,
@@ -199,6 +201,7 @@ impl Traffic {
             next_hedge_on_a_full_link: Instant::now().into(),
             answered: Instant::now().into(),
             answers: 0.into(),
+            refusals_for_room: 0.into(),
             open_slot: Mutex::default(),
             last_commit: Mutex::default(),
             prompt_commit: Mutex::default(),
@@ -363,6 +366,7 @@ impl Traffic {
     fn note_failure(&self, error: &Failure, request: Request) -> bool {
         let throttling = Throttling::of(&**error);
         self.runtime.metrics.store_errors.inc();
+        self.refusals_for_room.fetch_add(says_full(&**error).into(), Relaxed);
         self.runtime.metrics.store_throttled.inc_by(throttling.is_some().into());
         if throttling == Some(Throttling::TooManyRequests) && request.is_write {
             self.pacer.learn_limit();
