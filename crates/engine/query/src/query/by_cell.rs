@@ -274,7 +274,7 @@ impl<'a> Resolver<'a> {
                 last_block = Some(link);
             } else if is_needless {
                 self.known.remove(&depth);
-            } else if !last_block.is_some_and(|below| link.is_likely_in_block_of(below))
+            } else if !last_block.is_some_and(|below| self.is_likely_with(link, below))
                 && let Some((lookup, holds_back)) = self.seek(link, round)?
             {
                 self.ask(link, lookup, holds_back, round);
@@ -282,6 +282,11 @@ impl<'a> Resolver<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Whether the lookup for a deeper ancestor will probably give this one. Large nodes have consecutive ids in many blocks.
+    fn is_likely_with(&self, link: Link, below: Link) -> bool {
+        link.is_likely_in_block_of(below) && below.depth - link.depth < 2 * self.stay
     }
 
     /// Does for an ancestor what can be done without a read. Otherwise gives the lookup, and the least depth that should wait for it.
