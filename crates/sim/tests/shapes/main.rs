@@ -4,6 +4,8 @@
 //! The allocator refuses what passes the budget, which aborts the test. `SEEDS=100..200` tries other seeds, and `--nocapture`
 //! prints each shape.
 
+mod queries;
+
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
