@@ -43,7 +43,17 @@ The bugs fall into a few families, and each family got one cure.
 
 **On 0.10.0,** the test in CI finds 21 of the 23, by its written queries. It misses the `LIMIT` above a window, whose query 0.10.0 refuses, and the ignored clauses, which DuckDB cannot judge and `dialect.rs` covers. How many the drawn queries alone would find was not counted.
 
-**On the fixed code,** the first 21,000 new drawn queries had no wrong answer.
+**On the fixed code,** 81,000 new drawn queries on 81 trees had no wrong answer. They have the seeds from 1,000,000 on, with the tree's seed 100 for the first thousand, 101 for the next, and so on. The aim was 100,000, and time ran out.
+
+| outcome | queries | cause |
+|---|---|---|
+| the same rows | 79,889 | |
+| DuckDB gave none | 1,077 | Mostly it had crashed, and was not yet started again |
+| refused | 18 | `array_agg` or `string_agg` is ordered by a subquery that is worked out once. DataFusion names a field after its value. Seed 1010666 |
+| refused | 9 | The parser takes no `x IN ((SELECT …), y)`. Seed 1008553 |
+| refused | 4 | A `LATERAL` that uses no outer column, around one that does. **Fixed after the run.** Seed 1042498 |
+| refused | 2 | `(SELECT id …) > 0.5` makes the id a float within the subquery. Seed 1008223 |
+| "met a bug" | 1 | `array_positions` gives a row for a batch of none. Seed 1075745 |
 
 **Cost.** CPU milliseconds of the query node and its processes, on 485,000 nodes. Both are release builds, asked in turn, and each figure is the median of five. The machine was busy, and the clock counts in steps of 10 ms.
 
@@ -69,4 +79,4 @@ Each recipe still reads only its kinds, and other nodes still take its steps. A 
 - An order or a window's partition may tell `-0.0` from `0.0`.
 - A recursive `UNION` keeps its rows outside the counted memory. The process's limit bounds them.
 - DataFusion's `push_down_filter`, `optimize_projections` and `EnsureRequirements` are large, and stay.
-- These valid queries are refused, as they were in 0.10.0: `x IN ((SELECT …), y)` and `= ANY ((SELECT …) UNION …)` by the parser, and `bit_and` and its like in a frame that moves. `array_agg(… ORDER BY (SELECT …))` was not tried on 0.10.0, and fails on a type's name. `sum(DISTINCT …)` in a frame that moves is newly refused.
+- These valid queries are refused, as they were in 0.10.0: `x IN ((SELECT …), y)` and `= ANY ((SELECT …) UNION …)` by the parser, and `bit_and` and its like in a frame that moves. `sum(DISTINCT …)` in a frame that moves is newly refused.

@@ -97,6 +97,7 @@ SELECT id, rank() OVER (ORDER BY (SELECT count(*) FROM events e WHERE e.id = n.i
 SELECT n.id, e.seq FROM nodes n LEFT JOIN events e ON e.id = n.id AND e.seq = (SELECT max(seq) FROM events l WHERE l.id = n.id)
 SELECT n.id, e.seq FROM nodes n LEFT JOIN LATERAL (SELECT seq FROM events WHERE id = n.id ORDER BY seq DESC LIMIT 2) e ON true
 SELECT DISTINCT ON (kind) kind, (SELECT count(*) FROM nodes c WHERE c.parent = e.id) FROM events e ORDER BY kind, id, seq;
+SELECT id, n FROM nodes, LATERAL (SELECT count(*) AS n FROM events e, LATERAL (SELECT 1 FROM nodes c WHERE c.parent = e.id))
 SELECT id, d FROM nodes, LATERAL (SELECT depth * 2 AS d)
 SELECT id, word FROM events, unnest(«string_to_array¦string_split»(kind, 'a')) AS w (word)
 SELECT kind, (SELECT count(*) FROM events WHERE time > t.mean) FROM (SELECT kind, avg(time / 3.0) AS mean FROM events GROUP BY kind) t

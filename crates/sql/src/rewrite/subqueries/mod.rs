@@ -115,6 +115,13 @@ impl Joiner<'_> {
         let has_subquery = plan.expressions().iter().any(needs_join);
         match plan {
             LogicalPlan::Join(join) => self.join_node(join, has_subquery),
+            // The planner's mark of a `LATERAL`, which it also gives to some that use no outer column.
+            LogicalPlan::SubqueryAlias(mut table) => {
+                if let LogicalPlan::Subquery(lateral) = &*table.input {
+                    table.input = lateral.subquery.clone();
+                }
+                Ok(LogicalPlan::SubqueryAlias(table))
+            }
             LogicalPlan::Filter(filter) if has_subquery => self.filter(filter.input, filter.predicate),
             // `with_new_exprs` would not take its order.
             LogicalPlan::Distinct(Distinct::On(ref it)) if has_subquery => {
