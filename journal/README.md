@@ -30,6 +30,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [The builder of spans](rivals/spans.md), and how to run it.
 - [Jobs count decoded bytes](jobs-count-decoded-bytes.md)
 - [Checking and repairing the levels](repair.md)
+- [How the levels' jobs keep to their memory](cells-in-parts.md)
+- [What a query holds of the levels](memory-of-climbs.md)
 
 ## Appends and the log
 
@@ -98,6 +100,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [One place for what lasts between the page's views](web-state.md)
 - [What counts as a crash](what-counts-as-a-crash.md)
 - [Showing a 400,000-node path in a browser](web-path-list.md)
+- [SQL gives the right rows or an error](right-sql.md)
+- [Signatures that split in doubt](signatures-in-doubt.md)
 
 ## The store
 
@@ -108,6 +112,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Stores, gateways and machines that differ from ours](outside-faults.md)
 - [What requests cost](requests.md)
 - [A doubt is not an absence](doubt.md)
+- [Recording a drop with no write](punch-card.md)
 
 ## Losses in the store, and backups
 
@@ -167,6 +172,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Importing only what is new](importing-what-is-new.md)
 - [Refusing the doubt in `import`, and exact text](refusing-the-doubt.md)
 - [Copying paths into a tree that has some of them](copying-twice.md)
+- [The agent's answers rest on evidence that is younger than the line](agent-evidence.md)
 
 ## Building and testing
 
@@ -194,6 +200,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Where the documents disagreed](disagreements.md)
 - [The stand-in store: layout on disk, threads and HTTP version](standin-store.md)
 - [The benchmark's trees and its checker](benchmark-design.md)
+- [Seeds that failed after 0.10.0](seeds-after-0.10.0.md)
 
 ## Measurements
 
