@@ -178,6 +178,8 @@ pub struct TableSettings {
     pub root_segments: usize,
     /// A job that has written this much leaves the rest of its merge to the next.
     pub merge_bytes: u64,
+    /// A merge reads no more than so many rows ahead, in all its inputs together.
+    pub ahead_rows: u64,
     /// Longer runs have no filters.
     pub filtered_rows: u64,
 }
@@ -248,6 +250,7 @@ impl Settings {
                 large: Tiers { runs: 2, growth: 8 },
                 root_segments: 32,
                 merge_bytes: 256 * MIB,
+                ahead_rows: u64::MAX,
                 filtered_rows: u64::MAX,
             },
             commit_interval: Duration::from_millis(Settings::DEFAULT_COMMIT_INTERVAL_MS),

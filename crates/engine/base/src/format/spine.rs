@@ -23,7 +23,7 @@ use crate::base::TableSettings;
 use crate::skiptree::Link;
 
 /// A row is so many times larger than those of other tables.
-const LARGER: usize = 8;
+pub const LARGER: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SpineRow {

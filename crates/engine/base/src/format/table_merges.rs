@@ -89,5 +89,6 @@ impl<R: Row> Table<R> {
 /// How far a merge reads ahead in each of its inputs. A job may have to store that much again, so it is a small
 /// part of what the job writes.
 pub fn rows_ahead<R>(inputs: usize, settings: &TableSettings) -> u64 {
-    (settings.merge_bytes / 16 / (inputs.max(1) * size_of::<R>()) as u64).max(1)
+    ((settings.merge_bytes / 16 / size_of::<R>() as u64).min(settings.ahead_rows) / inputs.max(1) as u64)
+        .max(1)
 }

@@ -17,7 +17,10 @@ use tokio::time::Instant;
 use super::progress::needs_no_runs;
 use super::root::{Output, Rows, RunJobs, Setback};
 use super::schedule::{Schedule, due_merge, free_slots, merge_at_rest};
-use super::{behind_since_ms, history, merge, most_job_bytes, repair, retry, rules_within, strikes, window};
+use super::{
+    behind_since_ms, history, merge, most_job_bytes, most_merge_bytes, repair, retry, rules_within,
+    spine_merge, strikes, window,
+};
 use crate::base::fault::Fault;
 use crate::base::metrics::tree_label;
 use crate::base::{Budget, Trace};
@@ -260,9 +263,11 @@ async fn run(
         }
         Work::Retry => retry::run(tree, manifest, memory, writer).await.map(Output::Tried),
         Work::Spine(merge) => {
-            let (spine, settings) = (&manifest.spine, &tree.storage.settings.table);
-            let _memory = memory.reserve(spine.merge_memory_bytes(&merge, settings)).await;
-            Ok(Output::Spine(spine.merge(&merge, writer).await?))
+            let fit = spine_merge::fit(&manifest.spine, &merge, &writer.table, most_merge_bytes(memory));
+            let _memory = memory.reserve(fit.bytes.min(memory.bytes())).await;
+            let mut writer = Writer::new(writer.files.clone(), writer.job);
+            writer.table = fit.settings;
+            Ok(Output::Spine(manifest.spine.merge(&merge, &writer).await?))
         }
     }
 }
@@ -304,6 +309,7 @@ impl Planner<RunJobs> for Shift<'_> {
             settings,
             member: me,
             merges_at_once: builder.merges_at_once(tree),
+            merge_memory: most_merge_bytes(&builder.memory),
             has_turn_for_suspect: suspect_turn.is_some(),
             runs: &runs,
             is_far_behind,

@@ -12,7 +12,7 @@ use rootline_macros::boxed;
 use rootline_protocol::{Error, Result};
 
 use super::root::{Merged, Output, Setback};
-use super::{Stored, most_job_bytes, rules_within};
+use super::{Stored, most_job_bytes, most_merge_bytes, rules_within};
 use crate::base::fault::{Fault, Outcome};
 use crate::base::{Budget, Reservation, Trace};
 use crate::catalog::Tree;
@@ -29,8 +29,6 @@ use crate::spine;
 use crate::store::{BULK_GAP_BYTES, Fetched, neighbours};
 
 const READS_IN_FLIGHT: usize = 2;
-/// No merge is held to less. The smallest node that the server starts has five times as much for one.
-const LEAST_BYTES: u64 = 2 << 20;
 /// A crowd leaves thousands of promoted cells in a job, and nearly all are dead ends. Each row takes a dozen reads.
 const MOST_PROMOTED_TOPS: usize = 32;
 
@@ -112,7 +110,7 @@ async fn plan(
     let partly_seen = BTreeSet::from_iter(passed_on.map(|file| Cell(*file.cells.start())));
     let mut indexes = read_indexes(tree, seen, cells).await?;
 
-    let most_bytes = most_job_bytes(memory).max(LEAST_BYTES) as usize;
+    let most_bytes = most_merge_bytes(memory) as usize;
     let fit = |plan: &Plan| plan.fit(usual, most_bytes, READS_IN_FLIGHT + 1);
     let first_plan = plan_of(&indexes, merged.len(), cells, &partly_seen);
     if tier == 0 && first_plan.has_giant(&fit(&first_plan).0) {

@@ -28,6 +28,7 @@ pub mod repair;
 mod retry;
 mod root;
 mod schedule;
+mod spine_merge;
 mod strikes;
 mod window;
 
@@ -82,6 +83,11 @@ impl Stored {
 /// A node has room for two of its largest jobs, so that one computes while the other waits for the store.
 fn most_job_bytes(memory: &Budget) -> u64 {
     (memory.bytes() / 2).min(MOST_JOB_BYTES)
+}
+
+/// The smallest node that the server starts has five times this floor.
+fn most_merge_bytes(memory: &Budget) -> u64 {
+    most_job_bytes(memory).max(2 << 20)
 }
 
 fn rules_within(tree: &Tree, memory: &Budget) -> Rules {

@@ -7,7 +7,7 @@ use itertools::Itertools;
 
 use super::progress::written_ms;
 use super::ranges::Weights;
-use super::{history, retry, strikes};
+use super::{history, retry, spine_merge, strikes};
 use crate::base::{RunSettings, Settings};
 use crate::format::cell_runs::{CellRun, Merging, RunsManifest, Slots, Work};
 use crate::format::jobs::Claim;
@@ -39,6 +39,8 @@ pub struct Schedule<'a> {
     pub member: u64,
     /// How many merges the member has at once.
     pub merges_at_once: usize,
+    /// The memory of each.
+    pub merge_memory: u64,
     /// Whether its node runs no suspect, and lets this tree have the next.
     pub has_turn_for_suspect: bool,
     /// Of each partition, from its first free slot on.
@@ -94,11 +96,9 @@ impl Schedule<'_> {
         let claimed = manifest.jobs.claims.iter();
         let claimed =
             claimed.filter_map(|claim| if let Work::Spine(merge) = &claim.work { Some(merge) } else { None });
-        manifest
-            .spine
-            .next_merge(claimed, &self.settings.table)
-            .map(Work::Spine)
-            .filter(|work| !strikes::is_given_up(manifest, work))
+        let (spine, usual) = (&manifest.spine, &self.settings.table);
+        let merge = spine_merge::fitting(spine, spine.next_merge(claimed, usual)?, usual, self.merge_memory)?;
+        Some(Work::Spine(merge)).filter(|work| !strikes::is_given_up(manifest, work))
     }
 
     /// `None` if there is nothing to sort or to try again.

@@ -40,7 +40,7 @@ pub trait MergeTable<R: Row> {
 #[async_trait]
 impl<R: Row> MergeTable<R> for Table<R> {
     async fn merge(&self, merge: &Merge, writer: &Writer) -> Outcome<Merged<R>> {
-        let settings = R::settings(&writer.files.storage.settings.table);
+        let settings = R::settings(&writer.table);
         let job = Job { writer, settings, replaced: Mutex::default() };
         let result = match merge {
             Merge::Prune { segment, damaged } => {

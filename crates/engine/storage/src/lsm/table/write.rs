@@ -20,6 +20,8 @@ use crate::format::table::{encode_file, encode_list};
 pub struct Writer {
     pub files: Files,
     pub job: u64,
+    /// The node's, unless the job has to keep its files smaller.
+    pub table: TableSettings,
     /// The next names.
     numbered: AtomicU64,
     values_numbered: AtomicU64,
@@ -35,6 +37,7 @@ impl Writer {
     /// For a job that has written its first files in another way.
     pub fn after(files: Files, job: u64, written: usize) -> Self {
         Writer {
+            table: files.storage.settings.table,
             files,
             job,
             numbered: names::data_file(job, written).into(),
@@ -114,7 +117,7 @@ impl Writer {
     }
 
     fn settings<R: Row>(&self) -> TableSettings {
-        R::settings(&self.files.storage.settings.table)
+        R::settings(&self.table)
     }
 }
 
