@@ -1,5 +1,7 @@
 # Cells that are too large
 
+Since 0.10.0 such cells are [written in parts](cells-in-parts.md), and no longer make runs final.
+
 **A rebuilt tree of 0.9.0 with 12 million nodes takes 4 to 7 cold rounds again, also where [a merge is due](#a-merge-that-is-due), and eight compact nodes build a backlog 4.4 times as fast as one.** Both faults came from large cells.
 No remedy divides such a cell, so [some costs remain](#what-remains).
 
