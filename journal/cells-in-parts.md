@@ -39,9 +39,13 @@ Two of the benchmark's shapes were loaded with 30M nodes, beside a compact node 
 | shape | result |
 |---|---|
 | `search` | It reached tier 2, with a peak of 100 MiB and no kill |
-| `relay` | The node was killed twice during the load, and got past both. It had not reached tier 2 when the run was ended |
+| `relay` | The node was killed twice during the load, and got past both. After ten minutes it had 18 runs of tier 1 and 300 windows, and its oldest appends were still unsorted |
 
 Those kills were not traced. I suspect the partitions' merges, which hold files of 16 MiB on a node of any size.
+
+The 300 windows were not traced either. The machine's load was near 200, but slow merges would have stopped the windows. So I suspect a hole that held the merges up. Where one portion fills a window, the order of the portions favours the lowest partition, and not the oldest slots. 0.10.0 has the same order.
+
+The other seventeen shapes were not run. Nor was the benchmark's main job compared on real processes: two tries ended in the machine's load.
 
 ### What paths read
 
@@ -50,6 +54,7 @@ Those kills were not traced. I suspect the partitions' merges, which hold files 
 | shape | reads of the levels, 0.10.0 | now | kB, 0.10.0 | now |
 |---|---|---|---|---|
 | `search` | 5 (10) | 5 (11) | 308 (445) | 278 (378) |
+| `beam` | 2 (6) | 2 (6) | 124 (167) | 124 (167) |
 | `late` | 1 (3) | 1 (3) | 16 (63) | 16 (63) |
 | `slow` | 1 (3) | 1 (3) | 21 (88) | 21 (88) |
 

@@ -29,7 +29,7 @@ All three had one root: the job guessed its memory from compressed bytes, cut th
 **Wrong guesses.**
 - I counted a forest for all the nodes of a page that several cells share. That gave merges up on small nodes, although only one cell's share is ever arranged.
 - I took a run to have one such page open at a time. It can have two, where one ends with the cell that the next begins with. Seeds 84 and 106 of `shapes` showed that.
-- The first lockstep shape of `shapes` passed on 0.10.0. Its batches ended within a step, so the main run was one node deeper and won every tie.
+- The first lockstep shape of `shapes` passed on 0.10.0. Its batches ended within a step, so the main run was probably one node deeper, and won every tie. They now end with a step.
 
 **Cost.** See [the measurements](../cells-in-parts.md#measurements).
 
