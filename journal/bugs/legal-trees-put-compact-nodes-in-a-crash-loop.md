@@ -29,8 +29,8 @@ All three had one root: the job guessed its memory from compressed bytes, cut th
 **Wrong guesses.**
 - I counted a forest for all the nodes of a page that several cells share. That gave merges up on small nodes, although only one cell's share is ever arranged.
 - I took a run to have one such page open at a time. It can have two, where one ends with the cell that the next begins with. Seeds 84 and 106 of `shapes` showed that.
-- The first lockstep shape of `shapes` passed on 0.10.0. Its batches ended within a step, so the main run was probably one node deeper, and won every tie. They now end with a step.
+- The lockstep shapes of `shapes` pass on 0.10.0. I blamed batches that ended within a step, and ended them with one, which changed nothing. Probably a window of that small node has too few steps for long routes. So a test of the routes themselves guards that fix.
 
 **Cost.** See [the measurements](../cells-in-parts.md#measurements).
 
-**Tests.** `shapes`, which draws trees under an allocator that refuses. On 0.10.0, two of its twelve seeds and the lineage of large nodes ran out of memory. `the_routes_of_forks_in_lockstep_grow_no_faster_than_their_nodes` and `a_merge_of_long_rows_shrinks_to_its_nodes_memory`.
+**Tests.** `shapes`, which draws trees under an allocator that refuses. On 0.10.0, two of its twelve seeds and the lineage of large nodes ran out of memory. `the_routes_of_forks_in_lockstep_grow_no_faster_than_their_nodes` fails there too. `a_merge_of_long_rows_shrinks_to_its_nodes_memory` checks only the plan of the spine's merge, whose memory was not measured.
