@@ -36,7 +36,7 @@ settle(ingest, "t")
 
 def timed(url, query, timeout):
     began = time.time()
-    status, data, _ = call(url, "POST", "/v1/trees/t/sql", query.encode(), timeout=timeout)
+    status, _, _ = call(url, "POST", "/v1/trees/t/sql", query.encode(), timeout=timeout)
     return status, round(time.time() - began, 1)
 
 
