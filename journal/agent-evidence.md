@@ -40,6 +40,7 @@ Repeats could have pinned every segment of a full disk, since a strike is a writ
 | Refuse by time once a stream can be opened | The parent's machine may be the one that is cut off |
 | Refuse an overdue node when its room is needed | A long outage would still refuse spooled nodes |
 | **Time fails the wait, and the node stays** | Chosen. A pipe ends with 75. `--refuse-overdue` gives nodes up, once or always |
+| Count the overdue lines as `refused`, and keep them all the same | A tester's script for 0.10.0 waits for that count, and would pass. But its `refused.jsonl` would be empty, so it would test nothing. And a worker that sent those lines elsewhere would have them saved twice |
 
 So waiting nodes can now be past their limit for good. A connection is therefore held only while its own lines wait, and not until there is room for all.
 
@@ -81,7 +82,5 @@ Repeats now take room in the spool, and count toward the limit on waiting nodes.
 ## Left
 
 - **A line that is sent through two machines, or after it has left the window, is saved twice.** A look-up of each node's own key would cost a read for each node, would not work in an outage, and would still race with the other machine. Only the tree could keep keys unique.
-- **Waiting nodes are held in memory,** so their worker is blocked before the spool is full. Reading them back from the spool would lift that, and was not tried.
-- **[A spool that goes back past a start](bugs/spool-shows-a-loss-in-silence.md#still-open)** is not noticed.
-- By reading: an idle agent may give a new child the id of a parent that a restore has taken, although another machine has sent that parent again. The child is refused loudly, and its second try succeeds.
+- **Waiting nodes are held in memory,** so their worker is blocked before the spool is full. Each blocked worker also adds its last line to that memory, so 1,500 with a node of 400 KB each took 873 MiB. Reading them back from the spool would lift both, and was not tried. A release would then have to go in steps, and could fail. A ceiling that blocks all workers would be simple, but could keep out the parent for good.
 - A check asks about one node for each stream within the last 18 million nodes, and each start opens a stream. That was not measured with thousands of starts.

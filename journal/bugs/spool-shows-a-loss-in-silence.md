@@ -12,12 +12,4 @@
 
 **Wrong guess.** A seal past the spool's end looked like proof by itself. But refusals in a closed tree move the stream's ids to later numbers. So the proof is a number in between that is not gone.
 
-## Still open
-
-A copy from before the agent's last start names a stream that has ended just where the copy says. `tests/repro/agent/spool_goes_back_past_a_restart.py` shows that. These ways were worked out against the server's code, and none was built:
-
-| way | why not |
-|---|---|
-| Name each stream after the spool and a count, or open the next one ahead | Two copies of an idle spool, as in a machine's image, would share a stream. Its seal would then tell one that the other's nodes are its own: a new silent loss |
-| Note that the stream is about to be sealed, and take an earlier seal as proof of a later run | This is the one to try. But a seal does not say whether it is the first. A batch with a gap does, after 2 s at every start, and only its message tells a seal from a restore. It needs a call that reads a stream's state |
-| Look up the key of the first unsaved node | The copy may have none, and another machine may use the key |
+A copy from before the agent's last start [has an entry of its own](spool-goes-back-past-a-start.md).

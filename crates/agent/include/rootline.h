@@ -252,7 +252,8 @@ static inline int rootline_ask_(rootline *r, rootline_until until) {
 
 /* Blocks until all that this process has appended through `r` is spooled, or saved.
  * It fails if a node was refused, or if the agent has ended before it could confirm one. Append the nodes since the
- * last such wait again then: the agent skips those whose keys it remembers. A node without a key is saved again. */
+ * last such wait again then: the agent skips those whose keys it remembers. A node without a key is saved again.
+ * After a restore of the tree, append those since the last wait for ROOTLINE_SAVED. */
 static inline int rootline_wait(rootline *r, rootline_until until) {
     int outcome = -1, old_errno = errno;
     for (int attempt = 0; attempt < 2 && rootline_connect_(r) == 0; attempt++) {

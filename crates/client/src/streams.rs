@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::Method;
 use rootline_protocol::identity::{Incarnation, Receipt};
+use rootline_protocol::json::StreamState;
 use rootline_protocol::{Batch, Error, Format, NodeId, Result, decode_batch, encode_batch, query_string};
 
 use crate::Client;
@@ -101,6 +102,12 @@ impl Client {
     /// Ends a stream for good, and returns its first id that is not saved.
     pub async fn seal(&self, tree: &str, first_id: NodeId) -> Result<NodeId> {
         self.seal_in(tree.into(), first_id).await
+    }
+
+    /// Whether somebody has sealed the stream. Servers of 0.10.0 and before answer `bad_request`.
+    pub async fn is_sealed(&self, tree: &str, first_id: NodeId) -> Result<bool> {
+        let request = on_tree(Method::GET, tree, &format!("/streams/{first_id}"))?;
+        Ok(self.json::<StreamState>(request).await?.sealed)
     }
 
     pub(crate) async fn open(&self, tree: &str) -> Result<Receipt> {

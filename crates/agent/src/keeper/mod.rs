@@ -136,6 +136,7 @@ pub struct Keeper {
     disk_error: Option<(io::Error, Instant)>,
     last_circle_search: Instant,
     last_note_of_fullness: Option<Instant>,
+    last_note_of_a_hold: Option<Instant>,
     last_overdue_note: Option<Instant>,
     /// What was saved when the look-up that is under way began.
     lookup: Option<u64>,
@@ -226,6 +227,7 @@ impl Keeper {
             disk_error: None,
             last_circle_search: Instant::now(),
             last_note_of_fullness: None,
+            last_note_of_a_hold: None,
             last_overdue_note: None,
             lookup: None,
             input_outcome: None,
@@ -266,7 +268,8 @@ impl Keeper {
             self.demand.send_if_modified(|old| std::mem::replace(old, demand) != demand);
             self.end_holds();
             self.report(now);
-            self.waiting.retain(|from| self.connections.get_mut(from).is_some_and(|it| it.answer(self.done)));
+            let answer = |it: &mut Connection| it.answer(self.done, &self.missing, &self.metrics);
+            self.waiting.retain(|from| self.connections.get_mut(from).is_some_and(answer));
             if self.is_over(now) {
                 return (self.end(), self.known_losses);
             }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use rangemap::RangeSet;
 use rootline_protocol::NodeId;
 
-use super::waits::Stretch;
+use super::waits::{LOSS, Stretch};
 use super::window::Slot;
 use super::{Keeper, Refusal};
 use crate::line::{Identity, KeyHash, Node, Nodes, hash_key};
@@ -202,26 +202,31 @@ impl Keeper {
 
     /// Refuses the nodes that the sender cannot save, but for those whose lost parent has been sent again.
     pub(super) fn take_back(&mut self, nodes: Vec<Unsendable>) {
+        self.found.clear();
+        if nodes.iter().any(|node| matches!(node.why, Why::ParentIsBack)) {
+            self.numbered_before_loss = self.spool.next_number;
+        }
         for Unsendable { number, node, source, why } in nodes {
             // A connection's number means nothing after a restart.
             let (node, source) = (node.get(), source.filter(|_| number >= self.first_number));
             self.gone.insert(number..number + 1);
             let has_come_again = |key: &str| {
                 let key = hash_key(key.as_bytes());
-                self.numbered(key).map_or(self.parked.has_key(key), |slot| slot.number > number)
+                let is_elsewhere = matches!(why, Why::ParentIsBack) || self.parked.has_key(key);
+                self.numbered(key).map_or(is_elsewhere, |slot| slot.number > number)
             };
+            let has_come_again = node.parent_key.is_some_and(has_come_again);
             let cause = match why {
-                Why::NoParent if node.parent_key.is_some_and(has_come_again) => {
+                Why::Refused(cause) => cause,
+                _ if has_come_again => {
                     self.spool.push(&Entry::Withdrawn { number });
                     self.take_node(node, node.identity(), source);
                     continue;
                 }
-                Why::NoParent => "its parent was refused, or the tree has lost it, as in a restore".into(),
-                Why::Refused(cause) => cause,
+                _ => "its parent was refused, or the tree has lost it, as in a restore".into(),
             };
             self.refuse_line(Refusal { line: node.to_line(), cause }, source);
         }
-        self.found.clear();
         self.retake_repeats();
     }
 
@@ -240,14 +245,11 @@ impl Keeper {
 
     /// The tree has gone back or forth. It lacks the `lost` nodes, which were saved, and has the `returned` ones again.
     pub(super) fn note_restore(&mut self, lost: RangeSet<u64>, returned: RangeSet<u64>) {
-        let cause = "lines since the last wait for \"saved\" may be lost, so send them again: the tree has gone back, as \
-                     after a restore";
         let commits = self.done.commits + 1;
-        let reports: usize =
-            self.connections.values_mut().map(|it| it.fail_lost(&lost, cause, commits)).sum();
+        let reports: usize = self.connections.values_mut().map(|it| it.fail_lost(&lost, commits)).sum();
         if reports > 0 {
             self.metrics.untold.inc_by(reports as i64);
-            self.first_cause.get_or_insert_with(|| cause.into());
+            self.first_cause.get_or_insert_with(|| LOSS.into());
             self.commit_now();
         }
         for set in [&mut self.gone, &mut self.missing, &mut self.known_losses] {

@@ -9,6 +9,9 @@ use tokio::sync::{oneshot, watch};
 
 use crate::intake::Answer;
 use crate::line::Until;
+use crate::metrics::Metrics;
+
+pub const LOSS: &str = "lines since the last wait for \"saved\" may be lost, so send them again: the tree has gone back, as after a restore";
 
 /// How far the agent has come, or must come for a wait.
 #[derive(Clone, Copy, Default)]
@@ -29,6 +32,8 @@ pub struct Stretch {
     pub tickets: BTreeSet<u64>,
     /// The numbers of the nodes that its other lines stand for lie in here.
     numbers: Option<Range<u64>>,
+    /// Those among them that the tree has lost.
+    lost: RangeSet<u64>,
     /// On the keeper's clock: when its wait came, or a parent of its lines after that.
     pub waits_since: Duration,
     answer: Answer,
@@ -58,6 +63,7 @@ impl Stretch {
             std::mem::swap(&mut earlier.tickets, &mut self.tickets);
         }
         self.tickets.extend(earlier.tickets);
+        self.lost.extend(earlier.lost);
         earlier.numbers.into_iter().for_each(|numbers| self.widen(numbers));
     }
 }
@@ -89,10 +95,15 @@ impl Connection {
     }
 
     /// Fails the waits whose nodes may be among these, which the tree has lost. Returns how many those are.
-    pub fn fail_lost(&mut self, lost: &RangeSet<u64>, cause: &str, commits: u64) -> usize {
+    pub fn fail_lost(&mut self, lost: &RangeSet<u64>, commits: u64) -> usize {
         let stretches = self.waits.iter_mut().map(|wait| &mut wait.lines).chain([&mut self.latest]);
-        let hit = stretches.filter(|it| it.numbers.as_ref().is_some_and(|numbers| lost.overlaps(numbers)));
-        hit.map(|stretch| stretch.fail(cause, commits)).count()
+        let fail = |stretch: &mut Stretch| {
+            let numbers = stretch.numbers.clone().filter(|numbers| lost.overlaps(numbers))?;
+            stretch.lost.extend(lost & &RangeSet::from([numbers]));
+            stretch.fail(LOSS, commits);
+            Some(())
+        };
+        stretches.filter_map(fail).count()
     }
 
     /// Ends the first wait for `saved` that has a cause to fail, and the later ones, which it holds up. Their lines
@@ -116,13 +127,19 @@ impl Connection {
         self.sent_waits = self.sent_waits.wrapping_add(1);
     }
 
-    /// Answers in order, and returns whether waits are left.
-    pub fn answer(&mut self, done: Progress) -> bool {
+    /// Answers in order, and returns whether waits are left. The `missing` nodes are lost, and were not sent again.
+    pub fn answer(&mut self, done: Progress, missing: &RangeSet<u64>, metrics: &Metrics) -> bool {
         let is_due = |Wait { until, lines: Stretch { needs, tickets, .. }, .. }: &mut Wait| {
             let is_saved = tickets.is_empty() && needs.saved <= done.saved && needs.checks <= done.checks;
             needs.commits <= done.commits && (*until == Until::Spooled || is_saved)
         };
         while let Some(Wait { until, mut lines, reply }) = self.waits.pop_front_if(is_due) {
+            // A wait for `spooled` may have reported the loss, and its worker have sent only the latest lines again.
+            let lacks_lines = lines.lost.iter().any(|numbers| missing.overlaps(numbers));
+            if until == Until::Saved && lacks_lines && lines.answer.error.is_none() {
+                lines.fail(LOSS, done.commits);
+                metrics.untold.inc();
+            }
             reply.send(std::mem::take(&mut lines.answer)).ok();
             if until == Until::Spooled {
                 self.waits.front_mut().map_or(&mut self.latest, |wait| &mut wait.lines).inherit(lines);

@@ -2,6 +2,7 @@
 
 mod checks;
 mod finder;
+mod lost_parents;
 mod numbering;
 mod streams;
 
@@ -50,6 +51,8 @@ pub struct Unsendable {
 pub enum Why {
     /// Its parent was refused or lost.
     NoParent,
+    /// The same, but another machine has sent that parent again.
+    ParentIsBack,
     Refused(String),
 }
 
@@ -311,6 +314,7 @@ impl Sender {
         if !unsendable.is_empty() {
             let (kept, is_kept) = oneshot::channel();
             self.has_unkept_refusals = true;
+            self.seek_lost_parents(&mut unsendable).await;
             self.tell(Message::Unsendable(unsendable, kept));
             if is_kept.await.is_err() {
                 std::future::pending::<()>().await;

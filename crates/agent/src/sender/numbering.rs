@@ -38,6 +38,8 @@ pub struct Notes {
     pub accepts_loss: bool,
     /// The file `window` has a slot for every node from this number on.
     pub whole_window_from: Option<u64>,
+    /// The last stream, until just before it is sealed. So only a later copy of the spool can have sealed this one.
+    pub unsealed: Option<NodeId>,
 }
 
 #[derive(Default, Serialize, Deserialize)]

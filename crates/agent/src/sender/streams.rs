@@ -88,6 +88,7 @@ impl Sender {
     async fn end_streams(&mut self, mut may_have_lost: bool) -> Result<()> {
         let mut streams = self.numbering.streams();
         let Some(last) = streams.pop() else { return Ok(()) };
+        self.announce_seal().await?;
         let next_id = self.seal(last).await?;
         let end = self.end_of(last, next_id)?;
         may_have_lost |= end < self.numbering.saved;
@@ -126,16 +127,34 @@ impl Sender {
         let end = numbering.unsaved(last, next_id).next().expect("the last span has no end").start;
         let Some(left_at) = numbering.left_at.filter(|&left_at| left_at < end) else { return Ok(end) };
         if numbering.gone().gaps(&(left_at..end)).next().is_some() {
-            let loss = format!(
-                "the spool {} has gone back, as to an older copy: the tree has nodes from it that it lacks",
-                numbering.folder.display()
-            );
-            if !numbering.notes.accepts_loss {
-                return Err(Code::Conflict.error(format!("{loss}. --accept-loss saves what it has")));
-            }
-            note(format_args!("warning: {loss}"));
+            self.judge_older_copy("the tree has nodes from it that it lacks")?;
         }
         Ok(left_at)
+    }
+
+    /// Must precede the seal of the last stream. At a start, a seal that was not announced shows a later run.
+    async fn announce_seal(&mut self) -> Result<()> {
+        if let Some(stream) = self.numbering.notes.unsealed.filter(|_| self.numbering.left_at.is_some()) {
+            match self.client.is_sealed(&self.numbering.tree, stream).await {
+                Ok(true) => self.judge_older_copy("an agent has run on a later copy of it")?,
+                // A server that has not been upgraded yet lacks the call.
+                Err(error) if error.code != Code::BadRequest => return Err(error),
+                _ => {}
+            }
+        }
+        self.numbering.notes.unsealed = None;
+        self.store_numbering().await;
+        Ok(())
+    }
+
+    fn judge_older_copy(&self, evidence: &str) -> Result<()> {
+        let folder = self.numbering.folder.display();
+        let loss = format!("the spool {folder} has gone back, as to an older copy: {evidence}");
+        if !self.numbering.notes.accepts_loss {
+            return Err(Code::Conflict.error(format!("{loss}. --accept-loss saves what it has")));
+        }
+        note(format_args!("warning: {loss}"));
+        Ok(())
     }
 
     /// The first id that the stream lacks and always will.
@@ -153,6 +172,7 @@ impl Sender {
             match self.client.open_stream(&self.numbering.tree).await {
                 Ok(stream) => {
                     self.numbering.assign(self.numbering.saved, stream, stream);
+                    self.numbering.notes.unsealed = Some(stream);
                     (self.numbering.left_at, self.numbering.notes.accepts_loss) = (None, false);
                 }
                 Err(error) if matches!(error.code, Code::Closed | Code::Removed) => self.close(error),

@@ -295,6 +295,12 @@ impl Node {
     }
 
     #[boxed]
+    pub async fn is_sealed(&self, tree: &str, first_id: NodeId) -> Result<bool> {
+        let trace = Trace::default();
+        self.query(tree, Freshness::All, &trace, |tree| Ingest::is_sealed(tree, first_id, &trace)).await
+    }
+
+    #[boxed]
     pub async fn path(
         &self,
         tree: &str,

@@ -53,6 +53,12 @@ pub struct StreamSealed {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct StreamState {
+    /// Somebody has sealed it. A stream that a restore has ended, or that the tree lacks, is not sealed.
+    pub sealed: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct KeyMatches {
     pub ids: Vec<Id>,
     /// A pruning may have removed nodes that would be here. It is left out unless true.

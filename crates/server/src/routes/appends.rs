@@ -1,4 +1,4 @@
-//! A writer's calls: open a stream, append to it, seal it. Each needs the append right.
+//! A writer's calls: open a stream, append to it, seal it, ask about it. Each needs the append right.
 
 use std::ops::Range;
 
@@ -8,7 +8,7 @@ use axum::http::header::CONTENT_ENCODING;
 use axum::http::{HeaderName, Method, Request};
 use axum::response::IntoResponse;
 use rootline_protocol::identity::{Incarnation, Receipt};
-use rootline_protocol::json::{AppendBody, Id, StreamOpened, StreamSealed};
+use rootline_protocol::json::{AppendBody, Id, StreamOpened, StreamSealed, StreamState};
 use rootline_protocol::{Code, Format, NodeId, headers, query_string, validate_tree_name};
 
 use super::call::Call;
@@ -118,6 +118,19 @@ pub async fn seal(call: Call) -> Reply<impl IntoResponse> {
     let sealed = call.command(node.seal(tree, first_id)).await?;
     let receipt = receipt(tree, sealed.tree, first_id..sealed.value);
     Ok(([receipt], Json(StreamSealed { next_id: Id(sealed.value) })))
+}
+
+/// Says whether a stream is sealed, and changes nothing
+#[utoipa::path(
+    get, path = "/v1/trees/{tree}/streams/{first_id}", tag = "appending",
+    params(TreeName, ("first_id" = Id, Path)),
+    responses((status = 200, body = StreamState))
+)]
+pub async fn stream_state(call: Call) -> Reply<Json<StreamState>> {
+    let (node, tree, first_id) = (call.node(Right::Append)?, call.tree()?, call.id("first_id")?);
+    query_string::parse_nothing(call.query())?;
+    let (sealed, _permit) = call.admit(node.is_sealed(tree, first_id)).await?;
+    Ok(Json(StreamState { sealed }))
 }
 
 fn receipt(tree: &str, incarnation: u64, ids: Range<NodeId>) -> (HeaderName, String) {

@@ -55,7 +55,8 @@ fn api(role: Role) -> OpenApiRouter<Arc<App>> {
     let writes = OpenApiRouter::new()
         .routes(routes!(appends::open_stream))
         .routes(routes!(appends::append))
-        .routes(routes!(appends::seal));
+        .routes(routes!(appends::seal))
+        .routes(routes!(appends::stream_state));
     any_node
         .routes(routes!(node::cluster_status))
         .routes(routes!(trees::list_trees))

@@ -40,6 +40,7 @@ async fn each_route_takes_exactly_the_tokens_that_it_should() {
         (Method::POST, "/v1/trees/t/streams", writers),
         (Method::POST, "/v1/trees/t/nodes", writers),
         (Method::POST, "/v1/trees/t/streams/1/seal", writers),
+        (Method::GET, "/v1/trees/t/streams/1", writers),
         (Method::GET, "/v1/trees/t/proof", writers),
         (Method::GET, "/v1/trees/t/incarnation", readers),
         (Method::GET, "/v1/trees", readers),

@@ -3,8 +3,8 @@
 use super::*;
 
 /// An agent whose limit on open files cannot be raised.
-async fn with_open_files(world: &World, files: u32) -> Agent {
-    let mut agent = Agent::new(world, "spool", &[]);
+async fn with_open_files(world: &World, files: u32, options: &[&str]) -> Agent {
+    let mut agent = Agent::new(world, "spool", options);
     let (own, mut shell) = (agent.command.as_std(), Command::new("/bin/sh"));
     shell
         .args(["-c", &format!("ulimit -n {files} && exec \"$@\""), "sh"])
@@ -19,7 +19,7 @@ async fn with_open_files(world: &World, files: u32) -> Agent {
 #[tokio::test]
 async fn a_low_limit_on_open_files_is_named_and_only_makes_the_next_worker_wait() {
     let world = world().await;
-    let (agent, mut workers) = (with_open_files(&world, 192).await, Vec::new());
+    let (agent, mut workers) = (with_open_files(&world, 192, &[]).await, Vec::new());
     assert!(agent.log().contains("only 64 workers can be connected"), "{}", agent.log());
     for _ in 0..120 {
         workers.push(agent.worker().await);
@@ -49,6 +49,21 @@ async fn a_worker_whose_parent_never_comes_holds_up_no_other() {
         other.send(&orphans[..1], "saved").await;
     });
     assert_tree(&world, &[orphans, others, early.into()].concat()).await;
+}
+
+#[tokio::test]
+async fn workers_that_leave_small_waiting_nodes_behind_do_not_keep_the_parent_from_connecting() {
+    let world = world().await;
+    let agent = with_open_files(&world, 192, &["--spool-size", "1MiB"]).await;
+    let mut lines = chain("a", 2, 600_000);
+    lines.extend((0..100).map(|number| line(&number.to_string(), Some("a-0"))));
+    for (count, line) in (1..).zip(lines[1..].chunks(1)) {
+        agent.worker().await.write(text_of(line)).await;
+        agent.until("waiting_nodes", count).await;
+    }
+    agent.worker().await.send(&lines[..1], "saved").await;
+    agent.until("backlog_nodes", 0).await;
+    assert_tree(&world, &lines).await;
 }
 
 #[tokio::test]

@@ -61,6 +61,49 @@ async fn an_idle_agent_confirms_no_lost_line_and_its_exit_status_reports_the_los
     }
 }
 
+#[tokio::test]
+async fn a_loss_that_a_wait_for_spooled_has_reported_fails_saved_too_unless_it_is_made_good() {
+    let (mut world, lines) = (world().await, chain("a", 3, 1));
+    let agent = Agent::start(&world, "spool", &[]).await;
+    agent.worker().await.send(&lines[..1], "saved").await;
+    let copy = copy_of_the_store(&mut world).await;
+    let mut workers = [agent.worker().await, agent.worker().await];
+    for (worker, line) in workers.iter_mut().zip(lines[1..].chunks(1)) {
+        worker.send(line, "spooled").await;
+    }
+    agent.worker().await.send(&lines, "saved").await;
+    fail_over_to(&mut world, copy).await;
+    agent.worker().await.send(&[], "saved").await;
+    for worker in &mut workers {
+        assert_eq!(worker.try_send(&[], "spooled").await.unwrap()["ok"], false);
+    }
+    workers[0].send(&lines[1..2], "saved").await;
+    workers[1].fails(&[], "gone back").await;
+    workers[1].send(&lines[2..], "saved").await;
+    assert_tree(&world, &lines).await;
+}
+
+#[tokio::test]
+async fn a_lost_parent_that_another_machine_has_sent_again_gets_its_children() {
+    let mut world = world().await;
+    let mut agent = Agent::start(&world, "spool", &[]).await;
+    let (mut worker, root) = (agent.worker().await, [line("root", None)]);
+    worker.send(&root, "saved").await;
+    let (copy, remote) = (copy_of_the_store(&mut world).await, [line("remote", None)]);
+    assert_eq!(pipe(&world, text_of(&remote), &[]).await.code, Some(0));
+    worker.send(&[line("lost", Some("remote"))], "saved").await;
+    begin_outage(&mut world).await;
+    let children = [line("child", Some("remote")), line("grandchild", Some("child"))];
+    worker.send(&children, "spooled").await;
+    agent.signal(Signal::SIGSTOP);
+    end_outage(&mut world).await;
+    fail_over_to(&mut world, copy).await;
+    assert_eq!(pipe(&world, text_of(&remote), &[]).await.code, Some(0));
+    agent.signal(Signal::SIGCONT);
+    worker.send(&[], "saved").await;
+    assert_tree(&world, &[&root[..], &remote, &children].concat()).await;
+}
+
 /// The agent learns of the loss only after it has spooled them, and has been restarted.
 #[tokio::test]
 async fn lost_lines_that_are_sent_again_are_saved_with_their_new_descendants() {

@@ -150,11 +150,17 @@ impl Agent {
         fs::read_to_string(self.spool.with_extension("log")).unwrap()
     }
 
+    fn signal(&mut self, signal: Signal) {
+        let child = self.child.as_mut().unwrap();
+        match (child.try_wait().unwrap(), child.id()) {
+            (None, Some(id)) => kill(Pid::from_raw(id as i32), signal).unwrap(),
+            _ => panic!("it has ended: {}", self.log()),
+        }
+    }
+
     async fn end(&mut self, signal: Signal) -> Option<i32> {
-        let mut child = self.child.take().unwrap();
-        assert!(child.try_wait().unwrap().is_none(), "{}", self.log());
-        kill(Pid::from_raw(child.id().unwrap() as i32), signal).unwrap();
-        timeout(PATIENCE, child.wait()).await.unwrap().unwrap().code()
+        self.signal(signal);
+        timeout(PATIENCE, self.child.take().unwrap().wait()).await.unwrap().unwrap().code()
     }
 
     async fn metric(&self, name: &str) -> u64 {

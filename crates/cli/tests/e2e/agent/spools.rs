@@ -352,6 +352,23 @@ async fn a_spool_that_has_gone_back_behind_its_stream_stops_the_agent() {
     assert_tree(&world, &lines).await;
 }
 
+/// The copy's stream has ended just where the copy says.
+#[tokio::test]
+async fn a_spool_that_has_gone_back_past_a_start_stops_the_agent() {
+    let (world, lines) = (world().await, chain("a", 3, 1));
+    let (spool, copy) = (world.dir.path().join("piped"), world.dir.path().join("copy"));
+    assert_eq!(pipe(&world, text_of(&lines[..1]), &[]).await.code, Some(0));
+    copy_spool(&spool, &copy);
+    assert_eq!(pipe(&world, text_of(&lines[1..2]), &[]).await.code, Some(0));
+    copy_spool(&copy, &spool);
+    for _ in 0..2 {
+        assert_stops(&world, "has run on a later copy").await;
+    }
+    assert_eq!(pipe(&world, text_of(&lines[2..]), &["--accept-loss"]).await.code, Some(0));
+    assert_eq!(pipe(&world, "", &[]).await.code, Some(0));
+    assert_tree(&world, &lines).await;
+}
+
 #[tokio::test]
 async fn a_window_that_lacks_keys_stops_the_agent() {
     let (world, lines) = (world().await, chain("a", 3, 140_000));

@@ -25,6 +25,7 @@ mod races;
 mod resend;
 mod room;
 mod route;
+mod sealed;
 mod slow;
 mod stream;
 mod window;
