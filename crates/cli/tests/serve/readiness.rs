@@ -207,9 +207,7 @@ async fn an_ingest_node_is_ready_only_with_a_roster_that_can_be_written() {
     let said = async || node.get("/healthz", "").await.text().await.unwrap();
     eventually("it names the roster", async || said().await.contains("roster")).await;
 
-    // So a store may answer at its limit on versions.
-    let is_first_key = |head: &Parts| head.uri.path().ends_with("/members/roster");
-    store.refuse(move |head| (is_write_to(head, "") && is_first_key(head)).then_some((500, "InternalError")));
+    store.refuse(|_| None);
     eventually("it is ready", async || node.health().await == 200).await;
     node.save_path(1).await;
 }

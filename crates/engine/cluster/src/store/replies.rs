@@ -80,11 +80,6 @@ pub(super) fn says_full(failure: &(dyn Error + 'static)) -> bool {
     ["507 Insufficient Storage", "QuotaExceeded</Code>"].iter().any(|sign| reply.contains(sign))
 }
 
-/// Whether a request was [given up](given_up) after an error that names no cause.
-pub(super) fn had_an_internal_error(error: &rootline_protocol::Error) -> bool {
-    error.message.contains("500 Internal Server Error")
-}
-
 /// Whether a write has failed for the store's limit on one object's versions.
 pub(super) fn is_out_of_versions(failure: &(dyn Error + 'static)) -> bool {
     causes(failure).last().is_some_and(|reply| code_in(&reply.to_string()) == Some("MaxVersionsExceeded"))

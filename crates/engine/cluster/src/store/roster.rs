@@ -14,7 +14,7 @@ use rootline_macros::boxed;
 use rootline_protocol::{Code, Result};
 
 use super::liveness::LONGEST_PROBE;
-use super::replies::{had_an_internal_error, is_out_of_versions};
+use super::replies::is_out_of_versions;
 use super::{Class, Request, Store};
 use crate::base::Trace;
 use crate::format::names::ROSTER;
@@ -98,18 +98,7 @@ impl Store {
                 outcome => outcome.map(Some),
             })
         };
-        // A store may give no cause at its limit. It then fails this key again and again, while it takes others.
-        let mut written = self.write(Class::Liveness, &path, bytes.len(), write).await;
-        for is_last_try in [false, true] {
-            if !written.as_ref().is_err_and(had_an_internal_error) || !self.takes_writes().await {
-                break;
-            }
-            written = match is_last_try {
-                true => Ok(None),
-                false => self.write(Class::Liveness, &path, bytes.len(), write).await,
-            };
-        }
-        written
+        self.write(Class::Liveness, &path, bytes.len(), write).await
     }
 
     #[boxed]
