@@ -87,6 +87,7 @@ struct Inner {
     written_late: Mutex<BTreeSet<Folder>>,
     /// The first object to which this node has found a write lost.
     lost: OnceLock<Path>,
+    has_older_record: AtomicBool,
     /// Of the writes that the store has taken.
     stored_bytes: AtomicU64,
 }
@@ -117,6 +118,7 @@ impl Store {
             card: card::Doubts::new(settings.has_punch_card),
             written_late: Mutex::default(),
             lost: OnceLock::new(),
+            has_older_record: false.into(),
             stored_bytes: 0.into(),
         }))
     }
@@ -344,6 +346,16 @@ impl Store {
         self.0.lost.get_or_init(|| path.clone());
         self.runtime().stop(cause.clone());
         cause
+    }
+
+    /// The same for a record of which the store has an older version again. No loss of one object does that, and no recovery.
+    pub fn has_older(&self, record: &Path) -> Error {
+        self.0.has_older_record.store(true, SeqCst);
+        self.has_lost(record)
+    }
+
+    pub fn has_shown_an_older_record(&self) -> bool {
+        self.0.has_older_record.load(SeqCst)
     }
 
     /// The object for which this node has stopped in that way.

@@ -17,6 +17,7 @@ use super::numbering::Numbering;
 use super::{Ingest, Routed};
 use crate::base::Trace;
 use crate::catalog::Tree;
+use crate::cluster::Command;
 use crate::format::names;
 use crate::format::stream_name::StreamName;
 use crate::lsm::View;
@@ -85,6 +86,11 @@ impl Ingest {
             && !store.offer_record(&copy, copied, || ready(Ok(()))).await?
         {
             value = claim(store, &copy, value, &void).await?;
+        }
+        // Its owner may have taken it up before the rollback was noted.
+        // guard late-notes-seal-named-streams: if $ && false
+        if tree.has_ended_by_name(value).await? {
+            self.route(tree.clone(), Command::Seal { first_id: value }).await?;
         }
         let partition = tree.partition_of(value, &trace).await?.key.number;
         let roster = self.membership.roster();

@@ -9,7 +9,6 @@
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use rootline_protocol::{NodeId, Result, limits};
 use tokio::sync::Mutex;
@@ -31,8 +30,6 @@ pub struct Numbering {
     tree: Arc<Tree>,
     pub partition: Arc<Partition>,
     counted: Range<u32>,
-    /// When the last rollback of the store was noted, as of the takeover.
-    rollback: Option<SystemTime>,
     free: Mutex<Free>,
 }
 
@@ -49,17 +46,7 @@ struct Free {
 impl Numbering {
     /// Streams numbered below `counted` were opened by format 1 or 2.
     pub fn new(tree: Arc<Tree>, partition: Arc<Partition>, counted: u32) -> Self {
-        Numbering {
-            counted: tree.first_stream..counted,
-            tree,
-            partition,
-            rollback: None,
-            free: Mutex::default(),
-        }
-    }
-
-    pub fn after(self, rollback: Option<SystemTime>) -> Self {
-        Numbering { rollback, ..self }
+        Numbering { counted: tree.first_stream..counted, tree, partition, free: Mutex::default() }
     }
 
     /// Queues the opening of a stream, and returns its first id and its series.
@@ -92,10 +79,8 @@ impl Numbering {
 
     /// For an id of a stream whose opening is committed. `None` if the stream has ended.
     pub async fn series_of(&self, id: NodeId) -> Result<Option<u64>> {
-        // guard rollbacks-end-named-streams: `self.rollback` -> `$.filter(|_| false)`
-        if let Some(rollback) = self.rollback
-            && self.tree.has_ended_by_name(id, rollback).await?
-        {
+        // guard rollbacks-end-named-streams: if $ && false
+        if self.tree.has_ended_by_name(id).await? {
             return Ok(None);
         }
         let (series, trace) = (self.series(), &Trace::default());

@@ -93,16 +93,16 @@ impl Owner {
         };
         // Trees of release 0.4.0 get the second record of their names here.
         let noted = note_name(&tree.storage, &tree.name, tree.id);
-        let (tenure, noted, rollback) = join3(take_over.boxed(), noted, tree.last_rollback()).await;
+        // The first appends will need that answer.
+        let (tenure, noted, _) = join3(take_over.boxed(), noted, tree.storage.last_rollback()).await;
         // Even a takeover that failed may have left a fence to merge.
         nudger.note_takeover();
-        let (tenure, rollback) = (noted.and(tenure)?, rollback?);
+        let tenure = noted.and(tenure)?;
         tree.seek_inherited_orphans(&partition);
         tree.storage.metrics.takeovers.inc();
         tracing::info!(tree = tree.name, partition = number, log = %tenure.logged.log, "took a partition over");
         let pieces = Pieces::new(partition.clone(), tenure, nudger, bundles);
-        let numbering =
-            Numbering::new(tree.clone(), partition.clone(), partition.known().streams()).after(rollback);
+        let numbering = Numbering::new(tree.clone(), partition.clone(), partition.known().streams());
         Ok(Owner {
             tree,
             partition,

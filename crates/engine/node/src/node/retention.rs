@@ -235,5 +235,5 @@ async fn read_back_later(tree: Arc<Tree>) -> Result<()> {
     sleep(WITNESSED_AFTER).await;
     let found: Descriptor = store.load(&path, &Trace::default()).await?;
     tree.learn(&found);
-    if (1..written).contains(&found.version) { Err(store.has_lost(&path)) } else { Ok(()) }
+    if (1..written).contains(&found.version) { Err(store.has_older(&path)) } else { Ok(()) }
 }

@@ -181,7 +181,7 @@ impl Catalog {
         let (mut descriptor, ()): (Descriptor, _) = reads.await?;
         // guard descriptors-go-forward: if false && $
         if descriptor.version < seen {
-            return Err(store.has_lost(&path));
+            return Err(store.has_older(&path));
         }
         if card.is_some_and(|card| card.drops(&descriptor)) {
             descriptor.state = State::Dropping;

@@ -91,18 +91,12 @@ impl Tree {
         Ok(())
     }
 
-    /// Whether it is older than the cluster's uptime, which may have begun with a failover. A node that meets a lost write ends
-    /// the uptime.
-    pub fn may_have_gone_back(&self) -> bool {
-        let membership = self.storage.membership.get().and_then(Weak::upgrade);
-        membership.is_none_or(|membership| self.life().created_ms < Some(membership.up_since_ms()))
-    }
-
-    /// For a new owner of this `partition`. Appends wait for a search if the tree may have gone back.
+    /// For a new owner of this `partition`. Appends wait for a search if the tree is older than the cluster's uptime, which may
+    /// have begun with a failover. A node that meets a lost write ends the uptime.
     pub fn seek_inherited_orphans(self: &Arc<Self>, partition: &Partition) {
         let Some(membership) = self.storage.membership.get().and_then(Weak::upgrade) else { return };
         let (view, up_since_ms) = (partition.known(), membership.up_since_ms());
-        let is_older = self.may_have_gone_back() && self.partition_count() > 1;
+        let is_older = self.life().created_ms < Some(up_since_ms) && self.partition_count() > 1;
         let is_first = self.orphans.up_since_ms.swap(up_since_ms, Relaxed) != up_since_ms;
         // guard restarted-owners-wait-for-the-search: if $ && false
         if is_older && is_first {

@@ -55,15 +55,13 @@ impl Tree {
         self.change_despite_races(&end).await
     }
 
-    /// When a rollback was last noted that may concern its streams.
-    pub async fn last_rollback(&self) -> Result<Option<SystemTime>> {
-        let is_concerned = self.may_have_gone_back() && has_streams_to_end(&self.name, &self.descriptor());
-        if is_concerned { self.storage.last_rollback().await } else { Ok(None) }
-    }
-
-    /// Whether the stream with this `id` has ended, because it had a name when a `rollback` was noted.
+    /// Whether the stream with this `id` has ended, because it had a name when a rollback was noted.
     #[boxed]
-    pub async fn has_ended_by_name(self: &Arc<Self>, id: NodeId, rollback: SystemTime) -> Result<bool> {
+    pub async fn has_ended_by_name(self: &Arc<Self>, id: NodeId) -> Result<bool> {
+        let rollback = self.storage.last_rollback().await?;
+        let Some(rollback) = rollback.filter(|_| has_streams_to_end(&self.name, &self.descriptor())) else {
+            return Ok(false);
+        };
         let (known, tree) = (self.earlier_names.known.lock().clone(), self.clone());
         let read = move |_| async move {
             let named = Arc::new(tree.streams_named_by(rollback).await?);

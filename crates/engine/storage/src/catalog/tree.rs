@@ -277,7 +277,7 @@ impl Tree {
 
     /// Stops this node.
     pub(super) fn has_gone_back(&self) -> Error {
-        self.storage.store.has_lost(&names::descriptor(&self.name))
+        self.storage.store.has_older(&names::descriptor(&self.name))
     }
 
     /// For a command that has gone astray, since who keeps a partition depends on the tree's incarnation and size.

@@ -274,7 +274,10 @@ impl Partition {
         if lost_manifest::is_rebuilt_since(&manifest, seen) {
             return self.adopt_rebuilt(manifest, seen, trace).await;
         } else if !self.continues(&manifest, seen, trace).await? {
-            return Err(self.storage.store.has_lost(&self.key.manifest()).into());
+            let (store, path) = (&self.storage.store, &self.key.manifest());
+            // A recovery's cut has a later version.
+            let is_older = (1..=seen.manifest.version).contains(&manifest.version);
+            return Err(if is_older { store.has_older(path) } else { store.has_lost(path) }.into());
         } else if manifest.version == 0 {
             manifest = self.unwritten.confirm(self, trace).await?;
         }

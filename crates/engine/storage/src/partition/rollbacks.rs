@@ -11,8 +11,10 @@ use futures::future::join_all;
 use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Result};
+use tokio::time::Instant;
 
 use super::Storage;
+use super::continuity::TRUSTED_FOR;
 use crate::base::Trace;
 use crate::format::names::{Place, ROLLBACK, ROLLBACKS};
 use crate::format::record::Count;
@@ -28,7 +30,7 @@ impl Storage {
         let lacks =
             own.chain(Place::of_key(lost)).map(|place| self.lacks_with_its_record(place)).collect_vec();
         let (witnessed, mut findings) = futures::join!(self.witness.shows_a_rollback(), join_all(lacks));
-        findings.push(witnessed);
+        findings.extend([witnessed, Ok(self.store.has_shown_an_older_record())]);
         if findings.contains(&Ok(true)) {
             // One write serves all the nodes that stop together.
             let mut seen = None;
@@ -54,9 +56,19 @@ impl Storage {
             .any(|key| key.is_fence))
     }
 
-    /// When the note was last written, by the store's clock. Mostly there is none, which takes one read.
-    #[boxed]
+    /// When the note was last written, by the store's clock. All callers share one read a second.
     pub async fn last_rollback(&self) -> Result<Option<SystemTime>> {
+        let known = self.known_rollback.lock().filter(|(read, _)| read.elapsed() < TRUSTED_FOR);
+        if let Some((_, rollback)) = known {
+            return Ok(rollback);
+        }
+        let (began, rollback) = (Instant::now(), self.read_note().await?);
+        *self.known_rollback.lock() = Some((began, rollback));
+        Ok(rollback)
+    }
+
+    #[boxed]
+    async fn read_note(&self) -> Result<Option<SystemTime>> {
         match self.store.glance::<Count>(&ROLLBACK.into(), &Trace::default()).await {
             Ok(note) if note.count == 0 => Ok(None),
             Err(error) if error.code != Code::Corrupt => Err(error),

@@ -45,6 +45,9 @@ pub struct Storage {
     pub(super) owners: Owners,
     pub(super) passes: Passes,
     pub(super) steadiness: Steadiness,
+    /// When the note of a rollback was last read, and its time.
+    pub(super) known_rollback:
+        parking_lot::Mutex<Option<(tokio::time::Instant, Option<std::time::SystemTime>)>>,
     pub heads: BlockCache<Arc<Head>>,
     pub head_reads: Flights<(FileKey, Extent), Arc<[Arc<Head>]>>,
     /// The blocks that this node has committed, and those whose heads were needed again for a parent. A head that is read
@@ -71,6 +74,7 @@ impl Storage {
             store,
             membership: OnceLock::new(),
             repairs: OnceLock::new(),
+            known_rollback: Default::default(),
             recent_slots: Budget::new(settings.memory_bytes / RECENT_SLOTS_SHARE),
             whole_slots: (shares.logs > 0).then(|| Budget::new(shares.logs)),
             spares: Budget::new(settings.memory_bytes / SPARES_SHARE),

@@ -361,6 +361,53 @@ fn nodes_that_start_after_a_noticed_rollback_give_no_id_of_a_named_stream_again(
     }
 }
 
+/// Only the owner has seen the lost write, so the others go on, and one inherits the partition at once.
+#[test]
+fn nor_does_the_heir_of_an_owner_that_has_noticed_a_short_rollback() {
+    story(|world| async move {
+        let (cluster, tree) = scene_with(&world, [2, 1, 0], Settings::for_memory(256 << 20)).await;
+        let (mut other, named) = (Pen::start(&tree, 1).await, open_named(&cluster, "main").await);
+        append(&cluster, "main", named).await.unwrap();
+        let (copy, owner) = (Backup::of(&tree), other.owner.clone());
+        append(&cluster, "main", named + 1).await.unwrap();
+        copy.restore_unwitnessed(&tree);
+        while !cluster.has_stopped(&owner) {
+            wait(0.1).await;
+        }
+        other.write(1).await;
+        wait(2.0).await;
+        assert_eq!(append(&cluster, "main", named + 1).await.unwrap_err().code, Code::Conflict);
+    });
+}
+
+/// The one node that can tell is paused until the stream has a new owner. It has seen only another tree's lost descriptor.
+#[test]
+fn nor_does_a_job_that_opens_its_name_after_a_late_note() {
+    story(|world| async move {
+        let (cluster, tree) = scene_with(&world, [1, 2, 0], Settings::for_memory(256 << 20)).await;
+        Tree::create(&cluster, "other", 1).await;
+        let named = open_named(&cluster, "main").await;
+        append(&cluster, "main", named).await.unwrap();
+        let copy = Backup::of(&tree);
+        append(&cluster, "main", named + 1).await.unwrap();
+        let close = |node: Node| async move { node.close_tree("other", None).await };
+        cluster.call("query-1", close).await.unwrap();
+        cluster.pause("query-1");
+        ["ingest-0", "query-0"].iter().for_each(|node| cluster.kill(node));
+        copy.restore_unwitnessed(&tree);
+        for node in ["ingest-0", "query-0"] {
+            cluster.restart(node).await;
+        }
+        append(&cluster, "main", named).await.unwrap();
+
+        cluster.resume("query-1");
+        wait(8.0).await;
+        assert!(cluster.has_stopped("query-1"));
+        assert_eq!(open_named(&cluster, "main").await, named);
+        assert_eq!(append(&cluster, "main", named + 1).await.unwrap_err().code, Code::Conflict);
+    });
+}
+
 /// The loss shows in the store, so it needs no note, which would end the named streams of all trees.
 #[test]
 fn nodes_that_stop_for_a_lost_slot_or_a_recovery_note_no_rollback() {
