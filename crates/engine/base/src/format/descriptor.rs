@@ -43,6 +43,9 @@ pub struct Descriptor {
     /// False for a tree that an earlier format created, whose levels were spans.
     #[serde(skip)]
     pub never_had_spans: bool,
+    /// Format 12 has created it, and no stream has been given a name. It shares a byte with the field before.
+    #[serde(skip)]
+    pub never_had_names: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -185,13 +188,14 @@ impl Descriptor {
 
 impl Record for Descriptor {
     const MAGIC: [u8; 4] = *b"RLTR";
-    const VERSION: u16 = 11;
+    const VERSION: u16 = 12;
 
     fn encode(&self) -> Bytes {
+        let flags = u8::from(self.never_had_spans) | u8::from(self.never_had_names) << 1;
         framed(
             Self::MAGIC,
             Self::VERSION,
-            &(self, &self.restores, &self.life, &self.written, self.series, self.never_had_spans),
+            &(self, &self.restores, &self.life, &self.written, self.series, flags),
         )
     }
 
@@ -209,13 +213,10 @@ impl Record for Descriptor {
         }
         let (_, rest) = postcard::take_from_bytes::<Descriptor>(fields).ok()?;
         if !is_before(9) {
-            (
-                descriptor.restores,
-                descriptor.life,
-                descriptor.written,
-                descriptor.series,
-                descriptor.never_had_spans,
-            ) = old::extended(rest, (&descriptor.written, descriptor.series, descriptor.never_had_spans))?;
+            let flags: u8;
+            (descriptor.restores, descriptor.life, descriptor.written, descriptor.series, flags) =
+                old::extended(rest, (&descriptor.written, descriptor.series, 0u8))?;
+            (descriptor.never_had_spans, descriptor.never_had_names) = (flags & 1 != 0, flags & 2 != 0);
         } else if !is_before(8) {
             let (restores, life): (_, OldLife) = old::extended(rest, None::<u64>)?;
             (descriptor.restores, descriptor.life) = (restores, life.into());

@@ -78,7 +78,10 @@ impl Ingest {
                 if store.lists(&path).await? && store.load::<StreamName>(&path, &trace).await?.version == 0 {
                     return Err(denied(&path));
                 }
-                claim(store, &path, self.open_stream(tree.clone()).await?.value, &void).await?
+                let offer = self.open_stream(tree.clone()).await?.value;
+                // guard names-are-announced: drop
+                tree.allow_names().await?;
+                claim(store, &path, offer, &void).await?
             }
         };
         // This also mends a damaged copy.

@@ -80,7 +80,7 @@ impl Numbering {
     /// For an id of a stream whose opening is committed. `None` if the stream has ended.
     pub async fn series_of(&self, id: NodeId) -> Result<Option<u64>> {
         // guard rollbacks-end-named-streams: if $ && false
-        if self.tree.has_ended_by_name(id).await? {
+        if self.tree.may_have_names() && self.tree.has_ended_by_name(id).await? {
             return Ok(None);
         }
         let (series, trace) = (self.series(), &Trace::default());

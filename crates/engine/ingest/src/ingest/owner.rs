@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, join3, try_join, try_join_all, try_join3};
+use futures::future::{BoxFuture, join, try_join, try_join_all, try_join3};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rootline_protocol::{Batch, Code, Error, NodeId, Received, Result, limits};
@@ -92,9 +92,7 @@ impl Owner {
             }
         };
         // Trees of release 0.4.0 get the second record of their names here.
-        let noted = note_name(&tree.storage, &tree.name, tree.id);
-        // The first appends will need that answer.
-        let (tenure, noted, _) = join3(take_over.boxed(), noted, tree.storage.last_rollback()).await;
+        let (tenure, noted) = join(take_over.boxed(), note_name(&tree.storage, &tree.name, tree.id)).await;
         // Even a takeover that failed may have left a fence to merge.
         nudger.note_takeover();
         let tenure = noted.and(tenure)?;

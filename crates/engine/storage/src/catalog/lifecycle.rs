@@ -55,7 +55,7 @@ pub async fn create(storage: &Arc<Storage>, name: &str, wanted: Option<u16>) -> 
                 descriptor.salt = descriptor.current.id;
                 descriptor.restores.clear();
                 descriptor.series = 0;
-                descriptor.never_had_spans = true;
+                (descriptor.never_had_spans, descriptor.never_had_names) = (true, true);
                 descriptor.life = Life {
                     created_ms: Some(storage.runtime.unix_ms()),
                     is_sized: wanted.is_some(),

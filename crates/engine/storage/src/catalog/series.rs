@@ -11,6 +11,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::SystemTime;
 
 use futures::future::try_join;
@@ -53,6 +54,20 @@ impl Tree {
             Ok(())
         };
         self.change_despite_races(&end).await
+    }
+
+    /// False spares an owner the look for a note. An owner that comes after a rollback has read the descriptor since.
+    pub fn may_have_names(&self) -> bool {
+        !self.never_had_names.load(SeqCst)
+    }
+
+    /// Before a stream is given a name.
+    pub async fn allow_names(&self) -> Result<()> {
+        let allow = |descriptor: &mut Descriptor| {
+            descriptor.never_had_names = false;
+            Ok(())
+        };
+        if self.may_have_names() { Ok(()) } else { self.change_despite_races(&allow).await }
     }
 
     /// Whether the stream with this `id` has ended, because it had a name when a rollback was noted.

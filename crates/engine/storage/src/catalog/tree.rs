@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -59,6 +59,7 @@ pub struct Tree {
     life: RwLock<(u64, Arc<Life>)>,
     /// From the same descriptor.
     series: AtomicU64,
+    pub(super) never_had_names: AtomicBool,
     pub(super) earlier_names: EarlierNames,
     staged: Mutex<Option<Arc<Tree>>>,
     pub(super) closing: tokio::sync::Mutex<()>,
@@ -121,6 +122,7 @@ impl Tree {
             size: Size::of(descriptor).into(),
             life: RwLock::new((descriptor.version, descriptor.life.clone().into())),
             series: descriptor.series.into(),
+            never_had_names: descriptor.never_had_names.into(),
             earlier_names: EarlierNames::default(),
             staged: Mutex::default(),
             closing: Default::default(),
@@ -205,6 +207,7 @@ impl Tree {
         } else if is_live && descriptor.version > life.0 {
             *life = (descriptor.version, descriptor.life.clone().into());
             self.series.store(descriptor.series, SeqCst);
+            self.never_had_names.store(descriptor.never_had_names, SeqCst);
         }
         is_live
     }
@@ -242,6 +245,7 @@ impl Tree {
             written: Default::default(),
             series: self.series(),
             never_had_spans: !self.is_old,
+            never_had_names: self.never_had_names.load(SeqCst),
         }
     }
 

@@ -7,7 +7,7 @@
 
 use std::time::SystemTime;
 
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Result};
@@ -27,9 +27,11 @@ impl Storage {
         let Some(lost) = self.store.lost_object() else { return Ok(()) };
         let marks = self.logs.writers().into_iter().map(|writer| writer.mark());
         let own = marks.filter_map(|mark| Some(mark.log.at(mark.end().checked_sub(1)?)));
-        let lacks =
-            own.chain(Place::of_key(lost)).map(|place| self.lacks_with_its_record(place)).collect_vec();
-        let (witnessed, mut findings) = futures::join!(self.witness.shows_a_rollback(), join_all(lacks));
+        let own = join_all(own.map(|place| self.lacks_with_its_record(place)).collect_vec());
+        // That slot is known to be lost, although a late copy or a fence may have taken its place since.
+        let named = OptionFuture::from(Place::of_key(lost).map(|place| self.lacks_record_of(place)));
+        let (witnessed, named, mut findings) = futures::join!(self.witness.shows_a_rollback(), named, own);
+        findings.extend(named);
         findings.extend([witnessed, Ok(self.store.has_shown_an_older_record())]);
         if findings.contains(&Ok(true)) {
             // One write serves all the nodes that stop together.
@@ -43,10 +45,14 @@ impl Storage {
         findings.into_iter().try_for_each(|finding| finding.map(drop))
     }
 
+    async fn lacks_record_of(&self, place: Place) -> Result<bool> {
+        Ok(self.logs.keys.recorded_from(place, &Trace::default()).await?.end <= place.slot)
+    }
+
     /// For a slot that was saved. A log that another node has collected keeps its fence.
     async fn lacks_with_its_record(&self, place: Place) -> Result<bool> {
         let (keys, trace) = (&self.logs.keys, &Trace::default());
-        if keys.recorded_from(place, trace).await?.end > place.slot || keys.has(place, trace).await? {
+        if !self.lacks_record_of(place).await? || keys.has(place, trace).await? {
             return Ok(false);
         }
         Ok(!keys

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use rootline_engine::{Node, Settings};
 use rootline_protocol::{Batch, Code, NodeId, Result};
-use rootline_sim::layout::{Object, SlotKey};
-use rootline_sim::world::{Bucket, World};
+use rootline_sim::layout::{Object, SlotKey, partition_at};
+use rootline_sim::world::{Bucket, Mishap, World};
 use rootline_sim::{Tree, persist};
 
 use crate::kit::*;
@@ -140,6 +140,23 @@ fn no_request_below_an_orphan_succeeds_however_far_away_the_loss_is() {
             });
         }
     }
+}
+
+#[test]
+fn an_heir_that_cannot_check_what_it_has_inherited_refuses_until_it_can() {
+    story(|world| async move {
+        let mut lineage = Lineage::grow(&world, 2).await;
+        let outage =
+            world.store.trap_all(Mishap::Error, |request| partition_at(request.key.as_ref()) == Some(0));
+        [0, 1].into_iter().for_each(|partition| lineage.kill_owner(partition));
+        wait(20.0).await;
+        let pen = &mut lineage.pens[1];
+        pen.tip = None;
+        let root = pen.number(1);
+        assert!(pen.tree.append("query-0", root.clone()).await.unwrap_err().is_retryable());
+        outage.release();
+        pen.send(root).await;
+    });
 }
 
 /// That owner has no epoch there, whose loss would show it that its check is out of date.
