@@ -49,8 +49,8 @@ The bugs fall into a few families, and each family got one cure.
 |---|---|---|
 | the same rows | 79,889 | |
 | DuckDB gave none | 1,077 | Mostly it had crashed, and was not yet started again |
-| refused | 18 | `array_agg` or `string_agg` is ordered by a subquery that is worked out once. DataFusion names a field after its value. Seed 1010666 |
-| refused | 9 | The parser takes no `x IN ((SELECT …), y)`. Seed 1008553 |
+| refused | 18 | `array_agg` or `string_agg` is ordered by a subquery that is worked out once. DataFusion names a field after its value. Seed 1010666. **Fixed after the run** |
+| refused | 9 | The parser takes no `x IN ((SELECT …), y)`. Seed 1008553. **Fixed after the run** |
 | refused | 4 | A `LATERAL` that uses no outer column, around one that does. **Fixed after the run.** Seed 1042498 |
 | refused | 2 | `(SELECT id …) > 0.5` makes the id a float within the subquery. Seed 1008223 |
 | "met a bug" | 1 | `array_positions` gives a row for a batch of none. Seed 1075745 |
@@ -74,9 +74,7 @@ Each recipe still reads only its kinds, and other nodes still take its steps. A 
 ## Suspicions
 
 - The generator's trees have about 40 nodes, so each table is one batch. Orders across many batches, and scans that other nodes share, are covered only by the crate's own tests and by five queries in `test_sql.py`.
-- `covar_*`, `corr` and `regr_*` in a frame that moves still subtract the rows that leave, so one huge value spoils the later ones. Sums, means and variances no longer do.
-- `lag(depth, 1, 1.5)` gives its default as 1, since the default takes the column's type. So does the step of a recursion.
-- An order or a window's partition may tell `-0.0` from `0.0`.
+- [A second tester](bugs/sql-dropped-fractions.md) confirmed and fixed three that stood here: correlations in a frame that moves, the default of `lag`, and `-0.0`. That entry lists what is still open.
 - A recursive `UNION` keeps its rows outside the counted memory. The process's limit bounds them.
 - DataFusion's `push_down_filter`, `optimize_projections` and `EnsureRequirements` are large, and stay.
-- These valid queries are refused, as they were in 0.10.0: `x IN ((SELECT …), y)` and `= ANY ((SELECT …) UNION …)` by the parser, and `bit_and` and its like in a frame that moves. `sum(DISTINCT …)` in a frame that moves is newly refused.
+- These valid queries are refused, as they were in 0.10.0: `= ANY ((SELECT …) UNION …)` by the parser, and `bit_and` and its like in a frame that moves. `sum(DISTINCT …)` in a frame that moves is newly refused.

@@ -6,8 +6,8 @@ use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, Ident, ObjectName, Query, Select, Spanned, Statement, TableFactor, Visit, Visitor,
-    visit_expressions_mut, visit_relations,
+    BinaryOperator, Expr, Ident, ObjectName, Query, Select, Spanned, Statement, TableFactor, UnaryOperator,
+    Visit, Visitor, visit_expressions_mut, visit_relations,
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
@@ -69,6 +69,7 @@ pub fn parse(text: &str) -> Result<Box<Query>, Error> {
     }
     let _ = visit_expressions_mut(&mut query, |expr| {
         restore_concatenation(expr);
+        restore_list(expr);
         ControlFlow::<()>::Continue(())
     });
     Ok(query)
@@ -88,6 +89,34 @@ fn restore_concatenation(expr: &mut Expr) {
             *expr = Expr::BinaryOp { left: first.clone(), op: StringConcat, right: Box::new(field) };
         }
         _ => {}
+    }
+}
+
+/// The parser takes `IN ((SELECT …), x)` for a subquery, and fails at the comma. So the first item gets a sign.
+fn mark_lists(tokens: &mut Vec<TokenWithSpan>) {
+    for at in (2..tokens.len().saturating_sub(1)).rev() {
+        let is_first = matches!(&tokens[at - 2].token, Token::Word(word) if word.keyword == Keyword::IN)
+            && tokens[at - 1].token == Token::LParen;
+        if !is_first || !begins_subquery(&tokens[at..]) {
+            continue;
+        }
+        let mut depth = 0;
+        let mut from_its_end = tokens[at..].iter().skip_while(|it| {
+            depth += i32::from(it.token == Token::LParen) - i32::from(it.token == Token::RParen);
+            depth > 0
+        });
+        if from_its_end.nth(1).is_some_and(|next| next.token == Token::Comma) {
+            tokens.insert(at, TokenWithSpan::new(Token::Plus, tokens[at].span));
+        }
+    }
+}
+
+fn restore_list(expr: &mut Expr) {
+    if let Expr::InList { list, .. } = expr
+        && let Some(Expr::UnaryOp { op: UnaryOperator::Plus, expr: first }) = list.first()
+        && let Expr::Subquery(_) = **first
+    {
+        list[0] = *first.clone();
     }
 }
 
@@ -142,6 +171,7 @@ fn tokens(text: &str) -> Result<Vec<TokenWithSpan>, Error> {
             return Err(Error::invalid(message, Place::of(*span)));
         }
     }
+    mark_lists(&mut tokens);
     Ok(tokens)
 }
 

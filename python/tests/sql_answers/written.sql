@@ -139,3 +139,28 @@ SELECT * FROM (SELECT id FROM nodes ORDER BY id LIMIT 0) FULL JOIN (SELECT 1) ON
 SELECT kind, count(*) FROM events WHERE false GROUP BY ROLLUP (kind)
 SELECT length(body), length(body) + 1 FROM events WHERE length(body) > 3
 SELECT * FROM (SELECT 1 UNION ALL SELECT 2 UNION SELECT 2 UNION ALL SELECT 1) ORDER BY 1 LIMIT 3;
+
+-- Fractions
+SELECT (sum(time::decimal(38, 0)) / 8)::double, (sum(depth::decimal(12, 0)) / 8)::double, (count(*)::decimal(18, 0) * 100 / 8)::double, (try_cast(7 AS decimal(38, 0)) / 2)::double FROM events
+WITH t AS (SELECT kind, sum(depth)::decimal(38, 0) AS x FROM events GROUP BY kind) SELECT (x / 8)::double, ((SELECT max(x) FROM t) / 8)::double, (SELECT (t.x / 8)::double FROM nodes WHERE depth = 0) FROM t
+SELECT (y / 2)::double FROM (SELECT 1 UNION ALL SELECT x FROM (VALUES (7::decimal(38, 0))) v (x)) u (y)
+SELECT (x / 2)::double FROM (SELECT unnest([7::decimal(38, 0)]) AS x)
+SELECT (x / 2)::double, (y / 2)::bigint FROM (SELECT depth::decimal(38, 0) + 1 AS x, id % 100 + depth::decimal(38, 0)::bigint AS y FROM nodes)
+SELECT median(x % 10), quantile_cont(x % 10, 0.25) FROM (VALUES (1::«bigint unsigned¦ubigint»), (2::«bigint unsigned¦ubigint»)) t (x)
+SELECT lag(depth«¦::double», 1, 1.5) OVER w, lead(depth«¦::double», 2, -0.25) OVER w + 1, lag(depth«¦::decimal(30, 1)», 1, 0.5::decimal(2, 1)) OVER w, lag(id, 1, 0.0) OVER w FROM nodes WINDOW w AS (ORDER BY id)
+SELECT try_cast(0.285 AS decimal(10, 2)), try_cast(1e30 AS decimal(10, 2)), try_cast(id AS double) > 0 FROM nodes
+SELECT covar_pop(x, depth) OVER w, covar_samp(x, depth) OVER w FROM (SELECT *, CASE WHEN depth = 0 THEN 1e30 ELSE depth * depth + seq END AS x FROM events) WINDOW w AS (ORDER BY depth, seq ROWS 3 PRECEDING) QUALIFY depth > 3
+SELECT «regr_slope(depth, time) OVER w¦nullif(regr_slope(depth, time) OVER w, 'nan')», «corr(depth, time) OVER w¦nullif(corr(depth, time) OVER w, 'nan')», regr_intercept(depth, time) OVER w, «regr_r2(depth, time) OVER w¦nullif(corr(depth, time) OVER w, 'nan') ** 2» FROM events WINDOW w AS (ORDER BY depth, time ROWS 3 PRECEDING)
+
+-- Both zeros
+SELECT id, count(*) OVER (PARTITION BY x), rank() OVER (ORDER BY x::real), count(DISTINCT x) OVER () FROM (SELECT id, round((depth % 2 * 2 - 1) / 100::double) AS x FROM nodes) ORDER BY x, id;
+SELECT array_length(array_agg(DISTINCT x ORDER BY x)), array_agg(id ORDER BY x, id) FROM (SELECT id, round((depth % 2 * 2 - 1) / 100::double) AS x FROM nodes)
+SELECT DISTINCT ON (seq) seq, id FROM events ORDER BY seq, round((depth % 2 * 2 - 1) / 100::double), id DESC;
+SELECT count(*) FROM (SELECT x FROM (VALUES (round(-0.4::double)), (0::double)) t (x) EXCEPT ALL SELECT 0::double)
+WITH RECURSIVE r (x) AS (SELECT 0::double UNION SELECT round(x - 0.4) FROM r) SELECT count(*) FROM r
+
+-- Spellings
+SELECT «encode(body::bytea, 'hex')¦lower(hex(body))», «decode(encode(body::bytea, 'base64'), 'base64')::text¦body» FROM events
+SELECT TIMESTAMP '2020-01-01' + INTERVAL «-2¦'-2'» DAY, {'a': depth, 'B': key}['B'], «struct(depth AS d)¦{'d': depth}»['d'] FROM nodes
+SELECT kind, array_agg(id ORDER BY abs(depth - (SELECT max(depth) / 2 FROM nodes)), id), string_agg(key, ',' ORDER BY (SELECT 1), id) FROM events GROUP BY kind
+SELECT id FROM nodes WHERE depth IN ((SELECT max(depth) FROM nodes), 0) OR key NOT IN ((SELECT min(key) FROM nodes), (SELECT max(key) FROM nodes))

@@ -2,14 +2,14 @@
 
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, Array, ArrayElemTypeDef, BinaryOperator, CaseWhen, CeilFloorKind, DataType, DateTimeField,
-    ExactNumberInfo, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Interval, Query, Spanned,
-    Subscript, TypedString, UnaryOperator, Value,
+    DictionaryField, ExactNumberInfo, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Interval, Query,
+    Spanned, Subscript, TypedString, UnaryOperator, Value,
 };
 
 use super::from::word_of;
 use super::literals;
 use super::scope::Clause;
-use super::syntax::{begin_with_true, binary, call, joined, refuse, take, written};
+use super::syntax::{begin_with_true, binary, call, joined, refuse, take, text, written};
 use super::{Binder, Result};
 use crate::{Error, Place};
 
@@ -36,7 +36,7 @@ impl Binder<'_> {
             Expr::TypedString(TypedString { data_type, value, uses_odbc_syntax: _ }) => {
                 check_type(data_type).map_err(|what| refuse(value.span, what))?
             }
-            Expr::Interval(Interval { value, .. }) if matches!(**value, Expr::Value(_)) => {}
+            Expr::Interval(Interval { value, .. }) if is_constant(value) => {}
             Expr::IsFalse(value)
             | Expr::IsNotFalse(value)
             | Expr::IsTrue(value)
@@ -119,7 +119,18 @@ impl Binder<'_> {
                 *expr = call("struct", std::mem::take(parts));
             }
             Expr::Struct { values, fields } if fields.is_empty() => {
-                *expr = Expr::Tuple(std::mem::take(values));
+                let field = |value: &Expr| match value.clone() {
+                    Expr::Named { expr, name } => Some(DictionaryField { key: name, value: expr }),
+                    _ => None,
+                };
+                let fields = values.iter().map(field).collect::<Option<_>>();
+                *expr = fields.map_or(Expr::Tuple(std::mem::take(values)), Expr::Dictionary);
+                self.expr(expr, clause)?;
+            }
+            Expr::Dictionary(fields) => {
+                let fields = std::mem::take(fields).into_iter();
+                let parts = fields.flat_map(|DictionaryField { key, value }| [text(key.value), *value]);
+                *expr = call("named_struct", parts.collect());
                 self.expr(expr, clause)?;
             }
             Expr::Array(Array { elem, named: _ }) => {
@@ -263,6 +274,13 @@ impl Binder<'_> {
         }
         let mut of_rows = expr.clone();
         self.expr(&mut of_rows, Clause::Rows).is_ok() && self.scope().keeps(&of_rows)
+    }
+}
+
+fn is_constant(value: &Expr) -> bool {
+    match value {
+        Expr::UnaryOp { op: UnaryOperator::Minus, expr } => is_constant(expr),
+        value => matches!(value, Expr::Value(_)),
     }
 }
 

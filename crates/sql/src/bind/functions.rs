@@ -10,10 +10,10 @@ const FUNCTIONS: &str = "
     abs acos acosh asin asinh atan atan2 atanh cbrt ceil cos cosh cot degrees exp factorial floor gcd isnan iszero
     lcm ln log log10 log2 nanvl pi pow power radians random round signum sin sinh sqrt tan tanh trunc
 
-    ascii bit_length btrim char_length character_length chr concat concat_ws contains ends_with find_in_set initcap
-    instr left length levenshtein lower ltrim octet_length regexp_count regexp_instr regexp_like regexp_match
-    regexp_replace replace reverse right rtrim split_part starts_with strpos substr substr_index substring
-    substring_index to_hex translate trim upper uuid
+    ascii bit_length btrim char_length character_length chr concat concat_ws contains decode encode ends_with
+    find_in_set initcap instr left length levenshtein lower ltrim octet_length regexp_count regexp_instr
+    regexp_like regexp_match regexp_replace replace reverse right rtrim split_part starts_with strpos substr
+    substr_index substring substring_index to_hex translate trim upper uuid
 
     current_date current_timestamp date_bin date_format date_part date_trunc from_unixtime make_date make_time now
     to_char to_date to_local_time to_timestamp to_timestamp_micros to_timestamp_millis to_timestamp_nanos

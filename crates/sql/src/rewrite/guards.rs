@@ -3,19 +3,21 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use datafusion::common::tree_node::Transformed;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{FunctionalDependencies, NullEquality, Result};
 use datafusion::logical_expr::planner::{
     PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning,
 };
 use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
-use datafusion::logical_expr::{Aggregate, Distinct, Expr, Filter, LogicalPlan, Projection};
+use datafusion::logical_expr::{Aggregate, Distinct, Expr, Filter, LogicalPlan, Projection, ident};
 use datafusion::optimizer::extract_equijoin_predicate::ExtractEquijoinPredicate;
 use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 use datafusion::sql::sqlparser::ast::TableFactor;
 
-use super::columns;
+use super::{columns, project, rewrite_node};
+use crate::Error;
+use crate::names::Names;
 
 /// DataFusion gives a repeated key of `GROUP BY` one column in a plan, and two when it runs.
 pub fn group_once(plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -26,6 +28,44 @@ pub fn group_once(plan: LogicalPlan) -> Result<LogicalPlan> {
         Ok(Transformed::yes(LogicalPlan::Aggregate(groups)))
     };
     Ok(plan.transform_up_with_subqueries(once)?.data)
+}
+
+/// An aggregate names a field after each key of its order, and a subquery's name changes once its value is known. So
+/// such a key is worked out below the aggregate.
+pub fn sort_by_columns(plan: LogicalPlan, names: &mut Names) -> Result<LogicalPlan> {
+    let node = |plan| {
+        let LogicalPlan::Aggregate(_) = plan else { return Ok(Transformed::no(plan)) };
+        let mut keys = Vec::new();
+        let plan = rewrite_node(plan, |mut expr, _| {
+            let Expr::AggregateFunction(call) = &mut expr else { return Ok(Transformed::no(expr)) };
+            for key in call.params.order_by.iter_mut().filter(|_| !call.params.distinct) {
+                if key.expr.exists(|part| Ok(matches!(part, Expr::ScalarSubquery(_))))? {
+                    let name = names.fresh("key");
+                    keys.push(std::mem::replace(&mut key.expr, ident(&name)).alias(name));
+                }
+            }
+            Ok(Transformed::yes(expr))
+        })?;
+        if keys.is_empty() {
+            return Ok(plan);
+        }
+        plan.data.map_children(|input| {
+            let values = [columns(input.schema()), keys.clone()].concat();
+            project(input, values).map(Transformed::yes)
+        })
+    };
+    Ok(plan.transform_up_with_subqueries(node)?.data)
+}
+
+/// It makes several columns of one output, which the binder cannot foresee.
+pub fn refuse_spread_structs(plan: &LogicalPlan) -> Result<()> {
+    let check = |plan: &LogicalPlan| match plan {
+        LogicalPlan::Unnest(it) if !it.struct_type_columns.is_empty() => {
+            Err(Error::invalid("there is no unnest of a struct. Use value['field']", None).into())
+        }
+        _ => Ok(TreeNodeRecursion::Continue),
+    };
+    plan.apply_with_subqueries(check).map(drop)
 }
 
 /// Moves conditions towards the scans. One stays if it is volatile or names no column, or if what is below it makes a

@@ -4,6 +4,7 @@
 //! the test against DuckDB has queries for each.
 
 mod constants;
+mod fractions;
 mod frames;
 mod function;
 mod guards;
@@ -12,6 +13,7 @@ mod orders;
 mod sets;
 mod subqueries;
 mod written;
+mod zeros;
 
 use std::sync::Arc;
 
@@ -46,18 +48,23 @@ use self::guards::{ExtractKeys, ForgetKeys, KeylessTables, PushFilters};
 pub use self::numbers::{EXACT_IN_A_FLOAT, exactly};
 pub use self::sets::IS_NEW;
 pub use self::written::WRITTEN;
+pub use self::zeros::with_one_zero;
 use crate::bind::Bound;
 use crate::window;
 
 pub fn analyze(plan: LogicalPlan, bound: &mut Bound, options: &ConfigOptions) -> Result<LogicalPlan> {
     let coerce = |plan| TypeCoercion::new().analyze(plan, options);
+    guards::refuse_spread_structs(&plan)?;
     let plan = ResolveGroupingFunction::new().analyze(guards::group_once(plan)?, options)?;
-    let plan = coerce(numbers::sign_differences(coerce(written::unwrap(plan)?)?)?)?;
+    let plan = written::unwrap(plan)?;
+    let decimals = fractions::Decimals::of(&plan)?;
+    let plan = coerce(numbers::sign_differences(coerce(fractions::make_room(plan, &decimals)?)?)?)?;
     let plan = window::replace_marked(plan, &bound.windows.calls)?;
-    let plan = frames::add_without_subtracting(numbers::check_arithmetic(plan)?)?;
+    let plan = frames::add_without_subtracting(numbers::check_arithmetic(plan, &decimals)?)?;
     let plan = sets::count_copies(plan, &mut bound.names)?;
     let plan = coerce(subqueries::into_joins(coerce(plan)?, bound)?)?;
-    sets::remember_rows(numbers::check_casts(plan)?)
+    let plan = guards::sort_by_columns(zeros::merge_in_keys(numbers::check_casts(plan)?)?, &mut bound.names)?;
+    sets::remember_rows(plan)
 }
 
 pub fn session(mut config: SessionConfig) -> SessionStateBuilder {

@@ -11,9 +11,10 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
-    BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, Volatility, cast, lit,
+    BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, Volatility, cast, lit,
 };
 
+use super::fractions::Decimals;
 use super::written::is_written;
 use super::{columns, function, named_as, project, rewrite_node, rewrite_plan};
 use crate::Error;
@@ -37,8 +38,10 @@ pub fn sign_differences(plan: LogicalPlan) -> Result<LogicalPlan> {
     })
 }
 
-pub fn check_arithmetic(plan: LogicalPlan) -> Result<LogicalPlan> {
-    rewrite_plan(plan, arithmetic)?.transform_up_with_subqueries(sums).data()
+pub fn check_arithmetic(plan: LogicalPlan, decimals: &Decimals) -> Result<LogicalPlan> {
+    rewrite_plan(plan, |expr, schema| arithmetic(expr, schema, decimals))?
+        .transform_up_with_subqueries(sums)
+        .data()
 }
 
 /// Of the casts that DataFusion has added.
@@ -59,31 +62,20 @@ fn is_wide(of: &DataType) -> bool {
     matches!(of, DataType::UInt64 | DataType::Decimal128(20.., 0))
 }
 
-fn arithmetic(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+fn arithmetic(expr: Expr, schema: &DFSchema, decimals: &Decimals) -> Result<Transformed<Expr>> {
     use Operator::{BitwiseShiftLeft, BitwiseShiftRight, Divide, Minus, Multiply, Plus};
     let (left, op, right) = match &expr {
         Expr::BinaryExpr(BinaryExpr { left, op, right }) if !op.is_logic_operator() => {
             (&**left, *op, &**right)
         }
         Expr::Negative(value) => (&lit(0), Minus, &**value),
-        // Adding zero makes -0.0 the same value as 0.0.
-        Expr::AggregateFunction(call)
-            if call.params.distinct
-                && call.func.name() == "count"
-                && call.params.args[0].get_type(schema)?.is_floating() =>
-        {
-            let mut call = call.clone();
-            call.params.args[0] = call.params.args[0].clone() + lit(0.0);
-            return Ok(Transformed::yes(Expr::AggregateFunction(call)));
-        }
         _ => return Ok(Transformed::no(expr)),
     };
     if !matches!(op, Plus | Minus | Multiply | Divide | BitwiseShiftLeft | BitwiseShiftRight) {
         return Ok(Transformed::no(expr));
     }
     let is_whole = |operand: &Expr| {
-        let operand = if let Expr::Cast(cast) = operand { &*cast.expr } else { operand };
-        !is_written(operand) && operand.get_type(schema).is_ok_and(|of| of.is_integer() || is_wide(&of))
+        decimals.is_whole(if let Expr::Cast(cast) = operand { &cast.expr } else { operand }, schema)
     };
     let (of, args) = (expr.get_type(schema)?, vec![left.clone(), right.clone()]);
     Ok(Transformed::yes(match op {
@@ -173,16 +165,23 @@ fn sums(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
 }
 
 /// It looks at the casts right below `expr`, since their use decides.
-fn casts(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+fn casts(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     let is_small = |side: &Expr| matches!(side.as_literal(), Some(ScalarValue::Float64(Some(it))) if it.abs() < EXACT_IN_A_FLOAT);
-    match expr {
-        // By its digits, since 0.1 as a float is 0.1000000000000000055.
-        Expr::Cast(mut it)
-            if it.field.data_type().is_decimal() && it.expr.get_type(schema)?.is_floating() =>
-        {
-            it.expr = Box::new(cast(*it.expr, DataType::Utf8));
-            Ok(Transformed::yes(Expr::Cast(it)))
+    if let Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field }) = &mut expr
+        && value.get_type(schema)?.is_floating()
+    {
+        // It would count nanoseconds, where a whole number counts seconds.
+        if let DataType::Timestamp(..) = field.data_type() {
+            let message = "there is no cast of a float to a time. Use to_timestamp(seconds)";
+            return Err(Error::invalid(message, None).into());
         }
+        // By its digits, since 0.1 as a float is 0.1000000000000000055.
+        if field.data_type().is_decimal() {
+            **value = cast(std::mem::take(&mut **value), DataType::Utf8);
+            return Ok(Transformed::yes(expr));
+        }
+    }
+    match expr {
         _ if is_written(&expr) => Ok(Transformed::no(expr)),
         // No id is rounded past such a number.
         Expr::BinaryExpr(ref it)
@@ -194,7 +193,12 @@ fn casts(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
             use Operator::{Eq, IsDistinctFrom, IsNotDistinctFrom, NotEq};
             let needs_all_digits = match &expr {
                 Expr::BinaryExpr(it) => matches!(it.op, Eq | NotEq | IsDistinctFrom | IsNotDistinctFrom),
+                Expr::Case(it) if let Some(value) = &it.expr => {
+                    value.get_type(schema)?.is_floating()
+                        && !it.when_then_expr.iter().all(|(it, _)| is_small(it))
+                }
                 Expr::InList(it) => !it.list.iter().all(is_small),
+                Expr::ScalarFunction(call) if call.name() == "nullif" => !call.args.iter().any(is_small),
                 Expr::ScalarFunction(call) => ["ceil", "floor", "trunc"].contains(&call.name()),
                 _ => false,
             };

@@ -15,7 +15,7 @@ use datafusion::logical_expr::{
 use parking_lot::Mutex;
 
 use super::numbers::exactly;
-use super::{columns, function, project};
+use super::{columns, function, project, with_one_zero};
 use crate::Error;
 use crate::names::Names;
 
@@ -79,7 +79,8 @@ pub fn remember_rows(plan: LogicalPlan) -> Result<LogicalPlan> {
             let converter = RowConverter::new(types.iter().cloned().map(SortField::new).collect())?;
             let memory = Arc::new(Seen { types, converter, rows: Mutex::default() });
             for term in [&mut query.static_term, &mut query.recursive_term] {
-                let (memory, values) = (memory.clone(), columns(term.schema()));
+                let values = columns(term.schema()).into_iter().map(|it| with_one_zero(it, term.schema()));
+                let (memory, values) = (memory.clone(), values.collect::<Result<_>>()?);
                 let is_new =
                     function::call(IS_NEW, DataType::Boolean, Volatility::Volatile, values, move |values| {
                         memory.add(values)

@@ -6,8 +6,8 @@ use datafusion::arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::Result;
 use datafusion::common::tree_node::Transformed;
 use datafusion::logical_expr::{
-    ColumnarValue, Expr, LogicalPlan, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
-    Signature, Volatility,
+    Cast, ColumnarValue, Expr, LogicalPlan, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
+    Signature, TryCast, Volatility,
 };
 
 use crate::names::hidden;
@@ -24,7 +24,9 @@ pub fn unwrap(plan: LogicalPlan) -> Result<LogicalPlan> {
     let has_fraction = |of: &DataType| of.is_floating() || of.is_decimal();
     super::rewrite_plan(plan, |expr, _| match expr {
         Expr::ScalarFunction(mut call) if call.name() == WRITTEN => match &call.args[0] {
-            Expr::Cast(cast) if has_fraction(cast.field.data_type()) => {
+            Expr::Cast(Cast { field, .. }) | Expr::TryCast(TryCast { field, .. })
+                if has_fraction(field.data_type()) =>
+            {
                 Ok(Transformed::no(Expr::ScalarFunction(call)))
             }
             _ => Ok(Transformed::yes(call.args.swap_remove(0))),

@@ -18,6 +18,7 @@ use datafusion::logical_expr::{
 
 use super::syntax::MARK;
 use super::{Call, Function};
+use crate::rewrite::with_one_zero;
 
 /// Where the keys of a marked window's order have these.
 const ID: usize = 1;
@@ -178,7 +179,11 @@ impl Operands {
             value: self.add(value),
             filter: filter.filter(|_| call.keeps_nulls()).map(|filter| self.add(filter)),
             default: default.transpose()?.map(|default| self.add(default)),
-            partition: params.partition_by.iter().map(|key| self.add(key.clone())).collect(),
+            partition: (params
+                .partition_by
+                .iter()
+                .map(|key| Ok(self.add(with_one_zero(key.clone(), schema)?))))
+            .collect::<Result<_>>()?,
         })
     }
 }

@@ -81,6 +81,10 @@ async fn a_whole_number_is_exact_or_an_error() {
             "true true",
         ),
         ("SELECT 9007199254740993 = 9007199254740992::double", "error: 9007199254740993 would be rounded"),
+        (
+            "SELECT CASE 9007199254740993 WHEN 9007199254740992::double THEN 1 END",
+            "error: 9007199254740993 would",
+        ),
         ("SELECT id * 1.0 FROM nodes", rounded),
         ("SELECT coalesce(id, 0.5) FROM nodes", rounded),
         ("SELECT id FROM nodes UNION ALL SELECT 0.5", rounded),
@@ -101,6 +105,73 @@ async fn a_value_that_cannot_be_given_is_an_error() {
         ),
     ])
     .await;
+}
+
+#[tokio::test]
+async fn what_would_be_misread_is_refused() {
+    check(&[
+        (
+            "SELECT lag(id, NULL) OVER (ORDER BY id) FROM nodes",
+            "error: lag's second argument must be a whole",
+        ),
+        ("SELECT (time / 1e9)::timestamp FROM events", "error: there is no cast of a float to a time. Use"),
+        ("SELECT unnest(named_struct('a', 1, 'b', 2))", "error: there is no unnest of a struct. Use"),
+        (
+            "SELECT nullif(n, 9007199254740992.0) FROM (SELECT 9007199254740993 AS n)",
+            "error: 9007199254740993 would be rounded",
+        ),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_window_along_the_tree_keeps_fractions_and_has_one_zero() {
+    check(&[
+        ("SELECT lag(depth, 1, 1.5) OVER path FROM nodes WHERE depth = 0", "1.5"),
+        ("SELECT sum(7::decimal(38, 0)) OVER path / 2 FROM nodes WHERE depth = 0", "3.5000"),
+        ("SELECT count(*) OVER (subtree PARTITION BY round(depth / 10.0 - 0.05)) FROM nodes QUALIFY depth = 0", "5"),
+    ])
+    .await;
+}
+
+/// Its sign depends on the processor, and DataFusion puts a negative one before all numbers.
+#[cfg(target_arch = "x86_64")]
+#[tokio::test]
+#[should_panic(expected = "found:    true")]
+async fn open_zero_by_zero_is_no_less_than_a_number() {
+    check(&[("SELECT depth / 0.0 < 0.5 FROM nodes WHERE depth = 0", "false")]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "found:    true")]
+async fn open_a_float_is_not_cut_to_15_places_beside_a_decimal() {
+    check(&[("SELECT 0::decimal(10, 2) = 1e-20", "false")]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "found:    true")]
+async fn open_a_large_bigint_differs_from_a_near_float_in_a_list() {
+    check(&[("SELECT array_has([9007199254740993], 9007199254740992::double)", "false")]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "would be rounded to a float")]
+async fn open_the_id_of_a_subquery_can_be_compared_with_a_fraction() {
+    check(&[("SELECT count(*) FROM nodes n WHERE (SELECT id FROM nodes WHERE id = n.id) > 0.5", "5")]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "returned a different number of rows")]
+async fn open_array_positions_takes_a_batch_of_no_rows() {
+    let text = "SELECT DISTINCT array_positions(array_sort(array_union([a.depth], [1])), 1)[1]
+        FROM nodes a LEFT ANTI JOIN nodes b ON a.id >= b.id";
+    check(&[(text, "")]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "at least one column")]
+async fn open_a_random_sample_can_be_counted_without_its_columns() {
+    check(&[("SELECT count(*) FROM (SELECT id FROM nodes ORDER BY random() LIMIT 2)", "2")]).await;
 }
 
 #[tokio::test]
