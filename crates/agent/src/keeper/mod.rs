@@ -68,10 +68,11 @@ pub enum Message {
     Checked(u64),
     /// It is answered once the lines are refused or taken anew, on disk.
     Unsendable(Vec<Unsendable>, oneshot::Sender<()>),
-    /// The numbering on disk already has this.
+    /// The numbering on disk already has this. It is answered with the [twins](Window::index).
     Restored {
         lost: RangeSet<u64>,
         returned: RangeSet<u64>,
+        twins: oneshot::Sender<RangeSet<u64>>,
     },
     /// The spool's tree has this incarnation now.
     Identified(Incarnation),
@@ -188,7 +189,7 @@ impl Keeper {
         let refusals = Refusals::open(&args.spool)?;
         metrics.untold.set(refusals.is_marked_untold.into());
         numbering.resume(spool.numbers(), withdrawn, args.accept_loss)?;
-        window.index(spool.synced, numbering.gone());
+        numbering.twins = window.index(spool.synced, numbering.gone());
         demand.send_replace(Demand { synced: spool.synced, checks: 1 });
         let mut keeper = Keeper {
             done: Progress { saved: numbering.saved, ..Progress::default() },
@@ -313,7 +314,9 @@ impl Keeper {
                 self.after_commit.push(kept);
                 self.commit_now();
             }
-            Message::Restored { lost, returned } => self.note_restore(lost, returned),
+            Message::Restored { lost, returned, twins } => {
+                drop(twins.send(self.note_restore(lost, returned)))
+            }
             Message::Identified(incarnation) => {
                 if self.incarnation.replace(incarnation) != Some(incarnation) {
                     self.found.clear();

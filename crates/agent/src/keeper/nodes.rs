@@ -161,8 +161,17 @@ impl Keeper {
             for child in self.parked.take_children(key) {
                 let (node, mut sources) =
                     (child.node.get(), self.redeem(child.ticket, child.sources).into_iter());
-                let number = self.number(node, child.identity, place, Some(child.ticket), sources.next());
-                sources.for_each(|other| self.keep_repeat(node, number, Some(other)));
+                // A second restore may have brought its key back.
+                let number = if let Some(slot) = child.identity.and_then(|it| self.numbered(it.key)) {
+                    self.spool.push(&Entry::Struck { ticket: child.ticket });
+                    self.take_node(node, child.identity, sources.next());
+                    slot.number
+                } else {
+                    self.number(node, child.identity, place, Some(child.ticket), sources.next())
+                };
+                sources.for_each(|other| {
+                    self.take_node(node, child.identity, Some(other));
+                });
                 later.extend(child.identity.map(|identity| (identity.key, Place::Below(number))));
                 self.last_news = self.clock.now;
             }
@@ -200,7 +209,7 @@ impl Keeper {
         self.first_cause.get_or_insert(refusal.cause);
     }
 
-    /// Refuses the nodes that the sender cannot save, but for those whose lost parent has been sent again.
+    /// Refuses the nodes that the sender cannot save, but for twins and those whose lost parent has been sent again.
     pub(super) fn take_back(&mut self, nodes: Vec<Unsendable>) {
         self.found.clear();
         if nodes.iter().any(|node| matches!(node.why, Why::ParentIsBack)) {
@@ -215,10 +224,10 @@ impl Keeper {
                 let is_elsewhere = matches!(why, Why::ParentIsBack) || self.parked.has_key(key);
                 self.numbered(key).map_or(is_elsewhere, |slot| slot.number > number)
             };
-            let has_come_again = node.parent_key.is_some_and(has_come_again);
+            let is_retaken = matches!(why, Why::Twin) || node.parent_key.is_some_and(has_come_again);
             let cause = match why {
                 Why::Refused(cause) => cause,
-                _ if has_come_again => {
+                _ if is_retaken => {
                     self.spool.push(&Entry::Withdrawn { number });
                     self.take_node(node, node.identity(), source);
                     continue;
@@ -244,7 +253,8 @@ impl Keeper {
     }
 
     /// The tree has gone back or forth. It lacks the `lost` nodes, which were saved, and has the `returned` ones again.
-    pub(super) fn note_restore(&mut self, lost: RangeSet<u64>, returned: RangeSet<u64>) {
+    /// Returns the twins of those.
+    pub(super) fn note_restore(&mut self, lost: RangeSet<u64>, returned: RangeSet<u64>) -> RangeSet<u64> {
         let commits = self.done.commits + 1;
         let reports: usize = self.connections.values_mut().map(|it| it.fail_lost(&lost, commits)).sum();
         if reports > 0 {
@@ -259,11 +269,10 @@ impl Keeper {
             self.gone.remove(numbers.clone());
             self.missing.remove(numbers.clone());
         }
-        if !returned.is_empty() {
-            self.window.index(self.spool.next_number, &self.gone);
-        }
+        let twins = (!returned.is_empty()).then(|| self.window.index(self.spool.next_number, &self.gone));
         self.numbered_before_loss = self.spool.next_number;
         self.found.clear();
         self.retake_repeats();
+        twins.unwrap_or_default()
     }
 }

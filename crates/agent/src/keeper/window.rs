@@ -150,15 +150,18 @@ pub struct Window {
 }
 
 impl Window {
-    /// Gives each key its latest node, but prefers one that is not `gone`.
-    pub fn index(&mut self, next_number: u64, gone: &RangeSet<u64>) {
+    /// Gives each key its first node that is not `gone`, or else its latest. Returns the *twins*: the later ones that are not
+    /// gone either. They were taken while the first was lost, and a second restore has brought that back.
+    pub fn index(&mut self, next_number: u64, gone: &RangeSet<u64>) -> RangeSet<u64> {
         self.index = Recent::new(self.size);
+        let mut twins = RangeSet::new();
         for number in next_number.saturating_sub(self.size)..next_number {
             let key = self.key_of(number);
-            let has_better = || self.get(key).is_some_and(|other| !gone.contains(&other.number));
-            let is_passed_over = key == EMPTY.key || gone.contains(&number) && has_better();
-            self.index_key(number, (!is_passed_over).then_some(key));
+            let is_taken = self.get(key).is_some_and(|other| !gone.contains(&other.number));
+            twins.extend((is_taken && !gone.contains(&number)).then_some(number..number + 1));
+            self.index_key(number, (key != EMPTY.key && !is_taken).then_some(key));
         }
+        twins
     }
 
     pub fn key_of(&self, number: u64) -> KeyHash {

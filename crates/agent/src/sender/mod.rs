@@ -53,6 +53,8 @@ pub enum Why {
     NoParent,
     /// The same, but another machine has sent that parent again.
     ParentIsBack,
+    /// It or its parent has the key of a node that a second restore has brought back.
+    Twin,
     Refused(String),
 }
 
@@ -80,6 +82,8 @@ pub struct Sender {
     sent_end: u64,
     /// What the keeper is told once the numbering is stored.
     news: Vec<Message>,
+    /// Its answers to that, before which nothing is sent.
+    due_twins: Vec<oneshot::Receiver<RangeSet<u64>>>,
     batch_nodes: usize,
     closure: Option<Error>,
     /// Ids that the cluster does not know, although it did.
@@ -91,6 +95,14 @@ pub struct Sender {
     demand: watch::Receiver<Demand>,
     keeper: mpsc::Sender<Message>,
     metrics: Arc<Metrics>,
+}
+
+/// It never comes if the keeper has ended.
+async fn answer<T>(from_keeper: oneshot::Receiver<T>) -> T {
+    match from_keeper.await {
+        Ok(answer) => answer,
+        Err(_) => std::future::pending().await,
+    }
 }
 
 impl Sender {
@@ -110,6 +122,7 @@ impl Sender {
             is_vouched_for: false,
             sent_end: 0,
             news: Vec::new(),
+            due_twins: Vec::new(),
             batch_nodes: BATCH_NODES,
             closure: None,
             lost_parents: FxHashSet::default(),
@@ -192,6 +205,9 @@ impl Sender {
 
     /// Returns when [`Sender::prepare`] is due.
     async fn send(&mut self) -> Result<()> {
+        for twins in std::mem::take(&mut self.due_twins) {
+            self.numbering.twins.extend(answer(twins).await);
+        }
         let (mut reader, mut next) = (Reader::new(&self.numbering.folder), self.numbering.saved);
         let (client, tree, incarnation) =
             (self.client.clone(), self.numbering.tree.clone(), self.numbering.incarnation);
@@ -316,9 +332,7 @@ impl Sender {
             self.has_unkept_refusals = true;
             self.seek_lost_parents(&mut unsendable).await;
             self.tell(Message::Unsendable(unsendable, kept));
-            if is_kept.await.is_err() {
-                std::future::pending::<()>().await;
-            }
+            answer(is_kept).await;
             self.store_numbering().await;
             self.has_unkept_refusals = false;
         }
@@ -333,6 +347,11 @@ impl Sender {
             self.too_large.as_ref().filter(|(refused, _)| *refused == number).map(|(_, error)| error);
         if let Some(error) = self.closure.as_ref().or(too_large) {
             return Err(Why::Refused(error.message.clone()));
+        }
+        let is_twin = |number| self.numbering.twins.contains(&number);
+        let was_withdrawn = |number| is_twin(number) && self.numbering.gone().contains(&number);
+        if is_twin(number) || matches!(parent, Parent::Before(distance) if was_withdrawn(number - distance)) {
+            return Err(Why::Twin);
         }
         let id = match parent {
             Parent::None => return Ok(None),

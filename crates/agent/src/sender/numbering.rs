@@ -61,6 +61,9 @@ pub struct Numbering {
     gone: RangeSet<u64>,
     #[serde(skip)]
     pub notes: Notes,
+    /// Nodes that the keeper must take again, since an earlier one has their key.
+    #[serde(skip)]
+    pub twins: RangeSet<u64>,
 }
 
 impl Numbering {
@@ -143,6 +146,11 @@ impl Numbering {
     /// Oldest first.
     pub fn streams(&self) -> Vec<NodeId> {
         self.spans.chunk_by(|a, b| a.stream == b.stream).map(|spans| spans[0].stream).collect()
+    }
+
+    /// A second failover may bring such nodes back, and change nothing else that the spool knows.
+    pub fn has_lost_in(&self, stream: NodeId) -> bool {
+        self.spans.iter().any(|span| span.stream == stream && self.gone.overlaps(&span.numbers))
     }
 
     /// One for each stream that has saved a node which is not known to be gone.

@@ -5,6 +5,7 @@ use std::ops::Range;
 use futures::{StreamExt, TryStreamExt, stream};
 use rootline_protocol::identity::Incarnation;
 use rootline_protocol::{Code, NodeId, Result};
+use tokio::sync::oneshot;
 
 use super::Sender;
 use crate::keeper::Message;
@@ -96,7 +97,9 @@ impl Sender {
         let mut had =
             Vec::from_iter(self.numbering.saved_in(last, next_id).map(|it| it.start..it.end.min(end)));
         had.retain(|numbers| !numbers.is_empty());
-        for stream in streams.into_iter().filter(|_| may_have_lost) {
+        for stream in
+            streams.into_iter().filter(|&stream| may_have_lost || self.numbering.has_lost_in(stream))
+        {
             let next_id = self.seal(stream).await?;
             lacked.extend(self.numbering.unsaved(stream, next_id));
             had.extend(self.numbering.saved_in(stream, next_id));
@@ -111,7 +114,9 @@ impl Sender {
             ));
         }
         if !lost.is_empty() || !returned.is_empty() {
-            self.news.push(Message::Restored { lost, returned });
+            let (twins, due) = oneshot::channel();
+            self.news.push(Message::Restored { lost, returned, twins });
+            self.due_twins.push(due);
         }
         if !self.news.is_empty() {
             // The keeper takes lost lines anew. So no later start may take the old ones for unsent.

@@ -174,6 +174,30 @@ async fn lines_that_a_second_restore_brings_back_are_repeats_again() {
 }
 
 #[tokio::test]
+async fn lines_that_were_sent_again_before_a_second_restore_brought_them_back_are_saved_once() {
+    let (mut world, mut lines) = (world().await, chain("a", 5, 1));
+    let mut agent = Agent::start(&world, "spool", &[]).await;
+    let mut worker = agent.worker().await;
+    worker.send(&lines[..1], "saved").await;
+    let older = copy_of_the_store(&mut world).await;
+    worker.send(&lines[1..], "saved").await;
+    let newer = copy_of_the_store(&mut world).await;
+    fail_over_to(&mut world, older).await;
+    worker.send(&[], "saved").await;
+    begin_outage(&mut world).await;
+    // `a-4` and `c` wait for `a-3`, and the others get their numbers.
+    let new = [line("b", Some("a-2")), line("c", Some("a-4")), line("d", Some("b"))];
+    worker.send(&[&lines[1..3], &lines[4..], &new].concat(), "spooled").await;
+    agent.signal(Signal::SIGSTOP);
+    end_outage(&mut world).await;
+    fail_over_to(&mut world, newer).await;
+    agent.signal(Signal::SIGCONT);
+    worker.send(&[], "saved").await;
+    lines.extend(new);
+    assert_tree(&world, &lines).await;
+}
+
+#[tokio::test]
 async fn no_parent_is_taken_from_another_tree_of_the_same_name() {
     let world = world().await;
     let agent = Agent::start(&world, "spool", &[]).await;
