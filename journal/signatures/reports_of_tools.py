@@ -11,6 +11,8 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import idioms
+
 NATIVE = r"""
 #include <assert.h>
 #include <execinfo.h>
@@ -368,6 +370,7 @@ bugs=(apply_entry load_snapshot two_lines two_lines parse_key parse_value); ${bu
 }  # fmt: skip
 for tool, (file, build, command, source) in LATER.items():
     TOOLS[f"later-{tool}"] = (file, source, build, command, range(6))
+TOOLS |= {f"idioms-{tool}": program for tool, program in idioms.TOOLS.items()}
 
 
 def reports(tool):

@@ -99,7 +99,11 @@ fn all_reports_of_a_bug_have_one_text_of_their_own() {
     for (name, form) in bugs() {
         let form = unedited(form);
         let texts = BTreeSet::from_iter((0..300).map(|_| rules.text(fill(&form, &mut random).as_bytes())));
-        if texts.len() > 1 || !texts.iter().all(|text| seen.insert(text.clone())) {
+        // Each keeps all words of its text under format 11, but for those of an envelope or before a line.
+        let kept =
+            pattern!("(msg|log|stack)=|level=error|stream=stderr|of line [0-9]+").replace_all(name, "");
+        let says_less = texts.iter().any(|text| lines::says_more(&kept, text));
+        if texts.len() > 1 || says_less || !texts.iter().all(|text| seen.insert(text.clone())) {
             wrong.push(format!("{name}: {:#?}", Vec::from_iter(texts.iter().take(3))));
         }
     }
@@ -143,7 +147,9 @@ fn each_line(log: &str, wrap: impl Fn(usize, &str) -> String) -> String {
     log.lines().enumerate().map(|(at, line)| wrap(at, line) + "\n").collect()
 }
 
-const ENVELOPES: [(&str, Envelope); 14] = [
+const ENVELOPES: [(&str, Envelope); 16] = [
+    ("MPI", |log| each_line(log, |_, line| format!("[1,0]<stderr>:{line}"))),
+    ("BuildKit", |log| each_line(log, |at, line| format!("#12 0.{at} {line}"))),
     ("colours", |log| each_line(log, |_, line| format!("\x1b[1;31m{line}\x1b[0m\x1b[K"))),
     ("a terminal's line ends", |log| each_line(log, |_, line| format!("{line}\r"))),
     ("an indent", |log| each_line(log, |_, line| format!("    {line}"))),
@@ -188,6 +194,32 @@ fn no_envelope_and_no_pair_of_them_changes_a_text() {
             .map(|(envelopes, log)| (envelopes, rules.text(log.as_bytes())));
         if let Some((envelopes, other)) = texts.find(|(_, other)| *other != text) {
             wrong.push(format!("{name}, in {envelopes}:\n  {text}\n  {other}"));
+        }
+    }
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+}
+
+/// Only the frames within show that these are envelopes.
+const DOUBTFUL_ENVELOPES: [(&str, Envelope); 5] = [
+    ("a tag", |log| each_line(log, |_, line| format!("[sim] {line}"))),
+    ("logfmt", |log| each_line(log, |at, line| format!("time={at} stream=stderr msg={}", json!(line)))),
+    ("a nested field", |log| json!({"result": {"output": log}}).to_string()),
+    ("CloudWatch", |log| {
+        json!({"events": Vec::from_iter(log.lines().map(|line| json!({"timestamp": 7, "message": line})))})
+            .to_string()
+    }),
+    ("Python's bytes", |log| format!("b'\\x1b[31m{}'", log.as_bytes().escape_ascii())),
+];
+
+#[test]
+fn no_envelope_changes_the_text_of_a_report_with_frames() {
+    let (rules, mut wrong) = (Rules::default(), Vec::new());
+    let files = ["bystanders_lines", "caller_of_a_package", "frames_of_common_idioms"];
+    let chosen = |name: &str| files.iter().any(|file| name.contains(file)) && !name.ends_with("Erlang");
+    for (name, [report, ..]) in pairs().into_iter().filter(|(name, _)| chosen(name)) {
+        for (envelope, wrap) in DOUBTFUL_ENVELOPES {
+            let [text, other] = [&report, &wrap(&report)].map(|log| rules.text(log.as_bytes()));
+            wrong.extend((text != other).then(|| format!("{name}, in {envelope}:\n  {text}\n  {other}")));
         }
     }
     assert!(wrong.is_empty(), "{}", wrong.join("\n"));
@@ -360,6 +392,7 @@ fn any_body_has_a_short_text() {
     for piece in ["[", "[a ", "1 ", "a", "é", "{\"a\":", "(]", "\n", " ", ",", "a, "] {
         assert!(rules.text(piece.repeat(4 << 20).as_bytes()).len() <= 1024);
     }
+    assert!(rules.text(("msg=".repeat(50_000) + "a.c:1").as_bytes()).len() <= 1024);
 }
 
 #[test]

@@ -53,7 +53,7 @@ pub fn says_more(text: &str, earlier: &str) -> bool {
         text.split(|letter: char| !letter.is_alphanumeric() && letter != '_').filter(|word| !word.is_empty())
     }
     let (text, known) = (split(text).0, BTreeSet::from_iter(words(earlier).chain(["in", "and"])));
-    words(&pattern!(r"([A-Za-z0-9_])\([^()]*\)").replace_all(&text, "$1")).any(|word| !known.contains(word))
+    words(&pattern!(r"([^ ])\([^()]*\)").replace_all(&text, "$1")).any(|word| !known.contains(word))
 }
 
 /// A bug that an edit may have moved to other lines.

@@ -2,6 +2,7 @@
 
 pub mod objects;
 mod prefixes;
+mod quotes;
 
 use std::borrow::Cow;
 
@@ -18,7 +19,7 @@ pub fn opened(body: &str) -> String {
     let mut log = body.to_owned();
     for _ in 0..MOST_LAYERS {
         let plain = prefixes::without_known(&without_colours(&log));
-        let inner = match objects::unwrapped(&plain) {
+        let inner = match objects::unwrapped(&plain).or_else(|| quotes::unquoted(&plain)) {
             Some(inner) => inner,
             // Only once no other envelope hides the frames, which show where such a prefix ends.
             None if plain == log => {

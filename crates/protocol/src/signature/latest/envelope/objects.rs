@@ -14,9 +14,10 @@ pub fn unwrapped(log: &str) -> Option<String> {
     if let Some(whole) = parsed(log) {
         return match &whole {
             Value::String(text) => Some(text.clone()),
-            Value::Object(object) => {
-                carried(object).filter(|(name, _)| is_bare(object, name)).map(|(_, text)| text)
-            }
+            Value::Object(object) => carried(object)
+                .filter(|(name, _)| is_bare(object, name))
+                .map(|(_, text)| text)
+                .or_else(|| nested(object)),
             Value::Array(items) if items.iter().all(Value::is_object) => {
                 of_lines(&Vec::from_iter(items.iter().map(Value::to_string)).join("\n"))
             }
@@ -25,6 +26,17 @@ pub fn unwrapped(log: &str) -> Option<String> {
         };
     }
     of_lines(log)
+}
+
+/// An envelope may be the one field of another.
+fn nested(object: &Object) -> Option<String> {
+    let only_holds = pattern!(
+        "(?i-u)^(results?|response|data|output|(log_?)?(events|entries|records)|logs?|run|process)$"
+    );
+    let (name, inner) = object
+        .iter()
+        .find(|(name, value)| only_holds.is_match(name) && (value.is_object() || value.is_array()))?;
+    is_bare(object, name).then(|| unwrapped(&inner.to_string()))?.filter(|log| has_frames(log))
 }
 
 pub fn parsed(text: &str) -> Option<Value> {
@@ -95,9 +107,24 @@ fn form(object: &Object) -> Vec<&String> {
 /// The text may have envelopes of its own.
 fn has_frames(text: &str) -> bool {
     let may_have = pattern!(r#"(?m)\x1b|^\{|0x[0-9a-f]{4}|\.[A-Za-z+]+(:|", line |\()[0-9]|\sat "#);
-    may_have.is_match(text) && super::opened(text).lines().any(is_a_frame)
-        || pattern!(r#"0x[0-9a-f]{4,} in |#[0-9]+:? +0x|\.py\\*", line [0-9]|\.go:[0-9]+ \+0x|--- FAIL: |panicked at .*:$"#)
-            .is_match(text)
+    may_have.is_match(text) && shows_frames(&super::opened(text)) || has_a_sure_sign(text)
+}
+
+/// Without opening anything.
+pub fn shows_frames(text: &str) -> bool {
+    text.lines().any(is_a_frame) || has_a_sure_sign(text)
+}
+
+fn has_a_sure_sign(text: &str) -> bool {
+    let signs = pattern!(
+        r#"0x[0-9a-f]{4,} in |#[0-9]+:? +0x|\.py\\*", line [0-9]|\.go:[0-9]+ \+0x|--- FAIL: |panicked at .*:$"#
+    );
+    signs.is_match(text) || is_a_verdict(text)
+}
+
+/// With such a line, a runner of tests begins a failure.
+pub fn is_a_verdict(text: &str) -> bool {
+    pattern!(r"(?m)^ *(--- FAIL: |not ok [0-9]|[0-9]+\) (test |Failure:|Error:))").is_match(text)
 }
 
 /// The one field with output, by its usual name or because it has several lines.

@@ -17,8 +17,12 @@ pub fn without_known(log: &str) -> String {
         // A time, with the job of GitHub Actions before it or the stream of containerd after it.
         r"(?:[^\t]+\t[^\t]+\t)?\[?(?:[0-9]{4}[/-][0-9]{2}[/-][0-9]{2}[T ]|[A-Z][a-z]{2} +[0-9]+ )?[0-9]{2}:[0-9]{2}:[0-9]+(?:[.,][0-9]+)?"
         r"(?:Z|[+-][0-9:]{4,5})?\]?(?: std(?:out|err) [FP])?|"
-        r"\[ *[0-9]+\.[0-9]+\]"
-        ")(?: |$))+"
+        r"\[ *[0-9]+\.[0-9]+\]|"
+        // BuildKit, PyTorch, Ray and Android. An indent stays before what looks like a frame.
+        r" *#[0-9]+ [0-9]+\.[0-9]+|\[rank[0-9]+\]:|\([^ ()]+ pid=[0-9]+(?:, ip=[0-9.]+)?\)|"
+        r"[0-9]{2}-[0-9]{2} [0-9:.]{12} +[0-9]+ +[0-9]+ [VDIWEF] [^ :]+ *:"
+        // MPI.
+        r")(?: |$)| *\[[0-9]+,[0-9]+\]<std(?:out|err)>:)+"
     );
     let lines = log.lines().map(|line| {
         let line = line.trim_end();
@@ -28,11 +32,12 @@ pub fn without_known(log: &str) -> String {
     log.trim_matches('\n').replace("#012", "\n").replace("#011", "\t")
 }
 
-/// Of those that only the frames or objects behind them show to be prefixes. A tag such as `[election]` may name the bug.
+/// Of those that only the frames, objects or failed tests behind them show to be prefixes. A tag such as `[election]` may name the bug.
 pub fn without_others(log: &str) -> String {
     let lines = Vec::from_iter(log.lines());
-    let worth =
-        |lines: &[&str]| count_frames(lines) + 8 * lines.iter().filter(|line| is_an_object(line)).count();
+    let is_known = |line: &&&str| is_an_object(line) || objects::is_a_verdict(line);
+    // Behind a prefix, other lines may pass for frames.
+    let worth = |lines: &[&str]| (lines.iter().filter(is_known).count(), count_frames(lines));
     let before = LazyCell::new(|| worth(&lines));
     let without = |prefix: &str, least: usize| {
         let rest = Vec::from_iter(lines.iter().map(|line| prefix::after(prefix, line)));

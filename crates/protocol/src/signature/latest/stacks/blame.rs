@@ -37,6 +37,16 @@ impl Frame {
             || of_modules.is_match(&self.module)
     }
 
+    /// A program may name an inner function as libc does, and then has it in a folder with its `other` sources.
+    pub fn is_inner_of(&self, other: &Frame) -> bool {
+        let folders =
+            [self, other].map(|frame| frame.file.rsplit_once('/').map_or(&*frame.file, |path| path.0));
+        self.name.starts_with("__")
+            && self.look == Look::Native
+            && self.position.is_some()
+            && folders[0] == folders[1]
+    }
+
     /// A sanitizer may have linked these into the program. With a file of source, such a name is the program's own.
     fn is_of_libc(&self) -> bool {
         let tools = pattern!(
@@ -57,12 +67,16 @@ impl Frame {
         let helpers = pattern!(
             r"(?i-u)(^|[[:punct:] ]|_Z[0-9]+)_*(([a-z]+_?)?(assertf?|(stack|back)_?trace|(signal|sig|segv|crash|fault|failure|terminate)_?handler)|"
             r"(on|handle)_?(signal|sig[a-z]+|segv|crash|fault)|handler|die|fatalf?|panicf?|abort|fail|bug(_on)?|unreachable|raise|throw|error|"
-            r"must|require|ensure|expect|check|verify|(assert|must|require|ensure|expect|check|verify)_?(that|true|false|eq|ne|[lg][te]|equals?|ok|not_?null|fail(ed)?|impl)|"
+            r"must|require|ensure|expect|check|verify|invariant|(pre|post)condition|(assert|must|require|ensure|expect|check|verify)_?(that|true|false|eq|ne|[lg][te]|equals?|ok|not_?null|fail(ed)?|impl)|"
             r"x?[a-z]?alloc(ate)?|xstrn?dup|(try_?|un|spin_?|mutex_)?lock(er|_guard|guard)?|acquire)(PKc|[iv])?'?$"
         );
         // A call that never returns, at the end of the function before, has the offset 0.
         self.name.is_empty() && self.file.is_empty()
             || self.offset == "0x0"
+            || self.look == Look::Native
+                && self.is_familiar
+                && self.name.starts_with("__")
+                && !self.name.starts_with("__pyx")
             || helpers.is_match(&self.name)
             || self.only_fails()
     }
@@ -111,7 +125,12 @@ pub fn blamed(stack: &Stack) -> Vec<Frame> {
         |frame: &Frame| pattern!("^(<signal handler|__restore_rt$|_sigtramp$|killpg$)").is_match(&frame.name);
     // What is above that only reports the signal.
     frames = &frames[frames.iter().rposition(is_a_trampoline).unwrap_or(0)..];
-    if let Some(cycle) = overflow(frames, stack.frames.len() == frames.len()) {
+    // Valgrind says what is wrong, and a program that aborts has room to do so.
+    let has_another_cause =
+        pattern!("^(Invalid|Conditional|Use of|Address|Syscall|Mismatched) | lost in loss record ")
+            .is_match(&stack.heading)
+            || frames.iter().any(|frame| pattern!("^(__GI_)?abort$").is_match(&frame.name));
+    if let Some(cycle) = overflow(frames, stack.frames.len() == frames.len()).filter(|_| !has_another_cause) {
         return vec![cycle];
     }
     let mut blamed = from_the_top(frames.iter(), stack);

@@ -33,9 +33,9 @@ pub struct Frame {
 /// Each `file:line:column` in the text, in any of its spellings.
 pub fn sources_in(text: &str) -> impl Iterator<Item = (Range<usize>, &str, Position)> {
     let source = pattern!(
-        r#"([^\s"'(),=@`\[]*[A-Za-z0-9_]\.[A-Za-z][A-Za-z0-9+]{0,5})(?:"?,? (?:on )?line |:line |:| [:@] |\()([0-9]+)(?::([0-9]+))?"#
+        r#"(node:[a-z_/]+|[^\s"'(),=@`\[]*[A-Za-z0-9_]\.[A-Za-z][A-Za-z0-9+]{0,5})(?:"?,? (?:on )?line |:line |:| [:@] |\()([0-9]+)(?::([0-9]+))?"#
     );
-    let found = pattern!(r"\.[A-Za-z][^ ]* ?([:(@]|line) ?[0-9]|line [0-9]")
+    let found = pattern!(r"\.[A-Za-z][^ ]* ?([:(@]|line) ?[0-9]|line [0-9]|node:")
         .is_match(text)
         .then(|| source.captures_iter(text));
     found.into_iter().flatten().filter_map(|found| {

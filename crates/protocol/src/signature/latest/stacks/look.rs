@@ -38,10 +38,11 @@ pub fn look_of(line: &str, is_announced: bool) -> Option<(Look, &str, &str)> {
     let line = content(line);
     let (is_indented, line) = (line.starts_with([' ', '\t']), line.trim());
     let may_be_one = pattern!(
-        r"0x|^(\* )?(#|at |frame #|[0-9]+[#:])|\+ ?[0-9]|\.[A-Za-z][^ ]* ?([:(@]|line) ?[0-9]|line [0-9]|0000"
+        r"0x|^(\* )?(#|at |frame #|[0-9]+[#:])|\+ ?[0-9]|\.[A-Za-z][^ ]* ?([:(@]|line) ?[0-9]|line [0-9]|0000|node:"
     );
     // JSON, what libFuzzer has newly covered, a kernel's guesses, a sanitizer's remarks, and a method of Java.
-    let is_none = pattern!(r"^(\{|NEW_FUNC\[|\? |SUMMARY: |# [Jjv] |Location is )");
+    let is_none =
+        pattern!(r"^(\{|NEW_FUNC\[|\? |SUMMARY: |# [Jjv] |Location is |at 0x[0-9a-f]+ (by|thread) )");
     if line.len() > LONGEST_FRAME || !is_announced && !may_be_one.is_match(line) || is_none.is_match(line) {
         return None;
     }
@@ -90,6 +91,8 @@ fn is_native(lead: &str, rest: &str) -> bool {
         pattern!(r"[^ ]\+0x[0-9a-f]+(/0x|\)|\]|$| \[)|\[0x[0-9a-f]+\]$|\s0x[0-9a-f]{8,} .* \+ [0-9]+");
     let is_where_it_stopped =
         pattern!(r"^0x[0-9a-f]+ in [^ ].* \(|^[^ ]+ \((.*=.*)?\) at [^ ]+:[0-9]+$|:[0-9]+: 0x[0-9a-f]+ in ");
+    let ends_with_an_arity =
+        pattern!(r"^(\([^()]*\) )?[^ ]+:[0-9]+: (anonymous fn/[0-9]+ in )?[^ ]+/[0-9]+$");
     !lead.is_empty()
         && pattern!("^(0x[0-9A-Fa-f]{4,}|(pc )?0000[0-9a-f]{4,})(:? |$)").is_match(rest)
         && !lead.starts_with("from")
@@ -97,11 +100,13 @@ fn is_native(lead: &str, rest: &str) -> bool {
         || lead.contains('#') && (rest.contains(['(', '<', '{']) || has_a_source())
         || has_an_offset.is_match(rest) && count_words(rest) <= 5 && !has_a_source() && level(rest).is_none()
         || lead.is_empty() && is_where_it_stopped.is_match(rest)
+        || ends_with_an_arity.is_match(rest)
 }
 
 fn may_be_a_frame(lead: &str, rest: &str, is_indented: bool, is_announced: bool) -> bool {
     let is_a_message = pattern!(r"^\[?[^ ]+:[0-9]+[:\]]( |$)").is_match(rest)
-        && (!rest.contains(": in ") || rest.contains(".py:"));
+        && (!rest.contains(": in ") || rest.contains(".py:"))
+        && !(is_announced && is_indented);
     let has_a_place =
         sources_in(rest).next().is_some() || pattern!(r"[A-Za-z_)] ?\+ ?0x[0-9a-f]").is_match(rest);
     let most_words = match has_a_place {

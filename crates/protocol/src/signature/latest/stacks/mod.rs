@@ -8,9 +8,11 @@
 //! | any other tool | nothing | the heading, the function and the line |
 
 mod blame;
+mod bystanders;
 mod fields;
 mod frame;
 mod look;
+mod packages;
 mod remarks;
 mod scan;
 mod text;
@@ -69,6 +71,10 @@ impl Stacks {
                 for (frame, &at) in stack.frames.iter().zip(&stack.lines_of_frames) {
                     is_hidden[at] = frame.is_standard;
                 }
+            }
+            // The readers would take the place of a C function in Rust's backtrace for a frame of JavaScript.
+            for at in stack.lines.clone().skip(1) {
+                is_hidden[at] |= scan::is_of_rust(lines[at - 1], lines[at]) && !lines[at].contains(".rs:");
             }
         }
         self.all.extend(stacks.into_iter().filter(|stack| stack.role != Role::Bystander));

@@ -44,7 +44,8 @@ impl Remarks {
             r"^\)?: (Failure$|FAILED|((FATAL )?ERROR|(fatal )?error): |[A-Za-z.]*(Error|Exception|Failed)($|: ))"
         );
         let is_a_step = file.ends_with(".py") && pattern!("^:( in [^ ]+)?$").is_match(&line[range.end..]);
-        if range.start == 0 && (is_a_step || fails.is_match(&line[range.end..])) {
+        let is_of_minitest = line[..range.start].contains('#') && &line[range.end..] == "]:";
+        if range.start == 0 && (is_a_step || fails.is_match(&line[range.end..])) || is_of_minitest {
             let frame =
                 Frame { file: file.into(), position: Some(position), is_familiar: true, ..Frame::default() };
             match self.failures.last_mut() {
@@ -71,10 +72,10 @@ impl Remarks {
     }
 }
 
-/// As `(procedure "vote" line 3)`, `3 vote sim.sh` or `<fn>vote</fn>`.
+/// As `(procedure "vote" line 3)`, `{line,3}`, `3 vote sim.sh` or `<fn>vote</fn>`.
 fn stray(line: &str) -> Option<Frame> {
     let form = pattern!(
-        r#"[(",] ?line ([0-9]+)\)?$|^([0-9]+) [A-Za-z_][^ ]* [^ ]+\.[a-z]+$|^\s*<(?:line>([0-9]+)|(?:fn|function|method)>)"#
+        r#"[(",] ?line ([0-9]+)\)?$|\{line, ?([0-9]+)\}|^([0-9]+) [A-Za-z_][^ ]* [^ ]+\.[a-z]+$|^\s*<(?:line>([0-9]+)|(?:fn|function|method)>)"#
     );
     let found = (form.is_match(line) && level(line).is_none()).then(|| form.captures(line))??;
     let number = found.iter().skip(1).flatten().next().and_then(|number| number.as_str().parse().ok());
@@ -88,12 +89,13 @@ fn stray(line: &str) -> Option<Frame> {
 /// A host's port looks the same, but for its ending.
 fn position_of_message(line: &str, message: &str, text: &str) -> Option<Position> {
     let line = &line[line.find("panicked at ").unwrap_or(0)..];
-    let (_, file, position) = sources_in(line).next()?;
+    let (range, file, position) = sources_in(line).next()?;
     let endings = pattern!(
         r"\.(c|cc|cpp|cxx|h|hh|hpp|m|mm|rs|go|py|rb|[cm]?js|ts|java|kt|scala|cs|php|pl|pm|lua|zig|swift|exs?|erl|hs|ml|nim|jl|d|f90|sh)$"
     );
     let of_a_panic = format!("{}: {}", name_of_file(file), mask(message.split(['{', '[']).next()?));
-    let is_taken =
-        line.starts_with("panicked at ") && text.contains(&of_a_panic) || text.contains(&mask(line));
+    let is_taken = line.starts_with("panicked at ") && text.contains(&of_a_panic)
+        || text.contains(&mask(line))
+        || line[range.end..].starts_with(":in ") && text.contains(&format!("({})", name_of_file(file)));
     (endings.is_match(file) && is_taken).then_some(position)
 }

@@ -1,8 +1,8 @@
 //! Finds the runs of frames in a log, and says which of them tell of the crash.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 
+use super::bystanders;
 use super::frame::{Frame, sources_in};
 use super::look::{Look, content, frame_in};
 use crate::signature::pattern;
@@ -22,6 +22,10 @@ pub struct Stack {
     /// The line above the frames, and whether they are indented below it.
     pub heading: String,
     pub is_below_heading: bool,
+    /// Where an exception's message would be: above the frames, or below them if they begin with the outermost.
+    pub message: String,
+    /// Whether it is a part of a panic's message, as that of an error of `anyhow` is.
+    pub is_in_a_panic: bool,
     /// The first line of the sanitizer's report that it is in.
     pub sanitizer: Option<String>,
     /// Innermost first, as far as that is known.
@@ -37,10 +41,16 @@ impl Stack {
     /// One that has no lines.
     pub fn of(mut frames: Vec<Frame>, look: Look) -> Stack {
         frames.iter_mut().for_each(|frame| frame.is_standard = frame.looks_standard());
-        let (heading, sanitizer, lines_of_frames, lines) = Default::default();
+        let own = Vec::from_iter(frames.iter().filter(|frame| !frame.is_standard).take(8).cloned());
+        frames
+            .iter_mut()
+            .for_each(|frame| frame.is_standard &= !own.iter().any(|own| frame.is_inner_of(own)));
+        let (heading, message, sanitizer, lines_of_frames, lines) = Default::default();
         Stack {
             heading,
             is_below_heading: false,
+            message,
+            is_in_a_panic: false,
             sanitizer,
             frames,
             lines_of_frames,
@@ -53,7 +63,10 @@ impl Stack {
 
 pub fn stacks(lines: &[&str]) -> Vec<Stack> {
     let (mut stacks, mut sanitizer, mut at) = (Vec::new(), None, 0);
+    let mut is_in_a_panic = false;
     while at < lines.len() {
+        is_in_a_panic |= lines[at].contains("panicked at ");
+        is_in_a_panic &= !pattern!("^(note: run with|stack backtrace:)").is_match(lines[at]);
         if pattern!(r"(ERROR|WARNING): ([A-Za-z]+Sanitizer|libFuzzer): |[0-9]: runtime error: ")
             .is_match(lines[at])
         {
@@ -64,12 +77,17 @@ pub fn stacks(lines: &[&str]) -> Vec<Stack> {
                 at = stack.lines.end;
                 let is_of_one =
                     stack.look == Look::Native && pattern!("^ +#").is_match(lines[stack.lines.start]);
-                stacks.push(Stack { sanitizer: sanitizer.clone().filter(|_| is_of_one), ..stack });
+                let is_in_a_panic = is_in_a_panic && stack.heading == "Stack backtrace:";
+                stacks.push(Stack {
+                    sanitizer: sanitizer.clone().filter(|_| is_of_one),
+                    is_in_a_panic,
+                    ..stack
+                });
             }
             None => at += 1,
         }
     }
-    find_bystanders(&mut stacks, lines);
+    bystanders::mark(&mut stacks, lines);
     stacks
 }
 
@@ -82,7 +100,7 @@ fn stack_at(lines: &[&str], start: usize) -> Option<Stack> {
     let above = lines[..start].iter().rev().take(3).find(|line| !content(line).trim().is_empty());
     let heading = above.map_or("", |line| content(line).trim());
     let is_announced = pattern!(
-        r"(?i-u)((stack|back|call) ?trace|traceback|call ?stack|stack|frames)( \([ -~]*\))?[ :=*-]*$"
+        r"(?i-u)((stack|back|call) ?trace|traceback|call ?stack|stack|frames)( \([ -~]*\))?[ :=*|-]*$"
     )
     .is_match(heading);
     let is_reversed = heading.contains("call last");
@@ -126,6 +144,7 @@ fn stack_at(lines: &[&str], start: usize) -> Option<Stack> {
             _ => {
                 let is_detail = indent(line) > depth
                     || indent(line) == depth && depth > 0 && last.look == Look::Doubtful
+                    || line.contains("[Previous line repeated ")
                     || last.look == Look::Native && is_a_listing.is_match(line)
                     || lines
                         .get(next + 1)
@@ -149,6 +168,8 @@ fn stack_at(lines: &[&str], start: usize) -> Option<Stack> {
         role: if of_an_origin.is_match(heading) { Role::Origin } else { Role::Evidence },
         is_below_heading: above.is_some_and(|above| indent(above) < indent(lines[start])),
         heading: heading.to_owned(),
+        message: if is_reversed { lines.get(end).map_or("", |line| content(line)) } else { heading }
+            .to_owned(),
         lines_of_frames,
         lines: start..end,
         ..Stack::of(frames, look)
@@ -172,53 +193,15 @@ fn frame_at(lines: &[&str], at: usize, is_announced: bool) -> Option<(Frame, usi
             is_a_call().then(|| Frame::of(Look::Managed, line.trim()))?
         }
         Some(frame) if file.ends_with(".rs") => Frame { look: Look::Managed, ..frame },
-        None if file.ends_with(".rs") => Frame::of(Look::Managed, line.split_once(": ")?.1),
+        // Rust prints C's frames as it does its own.
+        _ if file.ends_with(".rs") || is_of_rust(line, below) => {
+            Frame::of(Look::Managed, line.split_once(": ")?.1)
+        }
         parsed => Frame { is_familiar: false, ..parsed? },
     };
     Some((Frame { file: file.into(), position: Some(position), ..frame }, at + 2))
 }
 
-/// A debugger may list every thread. If nothing shows which one has crashed, they all count.
-fn find_bystanders(stacks: &mut [Stack], lines: &[&str]) {
-    let names_the_thread = pattern!(r"^Thread ([0-9.]+) .*received signal|^\[Current thread is ([0-9.]+)");
-    let crashed = lines.iter().filter_map(|line| Some(names_the_thread.captures(line)?.extract::<1>().1[0]));
-    let crashed = BTreeSet::from_iter(crashed);
-    let number_of = |stack: &Stack| {
-        let thread = pattern!(
-            r"(?i-u)^[* -]*(?:(?:current|stack trace of|crashed) )?(?:thread|tid|lwp) #?(0x[0-9a-f]+|[0-9.]+)( ?[(:,\[]|$| crashed)"
-        );
-        Some(thread.captures(&stack.heading)?[1].to_owned())
-    };
-    let has_crashed = |stack: &Stack| {
-        let says_so =
-            pattern!(r"(?i-u)crashed|^current |stop reason = (signal SIG(SEGV|ABRT|BUS|FPE|ILL|TRAP)|EXC_)");
-        number_of(stack).is_some_and(|number| {
-            crashed.contains(&*number)
-                || says_so.is_match(&stack.heading)
-                || stack.frames.iter().any(|frame| {
-                    pattern!("^(<signal handler|__restore_rt$|(__GI_)?abort$)").is_match(&frame.name)
-                })
-        })
-    };
-    // systemd lists the thread that has crashed first.
-    let first_of_systemd = stacks.iter().position(|stack| stack.heading.starts_with("Stack trace of thread"));
-    let is_known = first_of_systemd.is_some() || stacks.iter().any(has_crashed);
-    for at in 0..stacks.len() {
-        let stack = &stacks[at];
-        let is_idle =
-            is_known && number_of(stack).is_some() && !has_crashed(stack) && Some(at) != first_of_systemd;
-        let is_repeated = |later: &Stack| {
-            later.frames.len() > 1
-                && Frame { number: None, ..later.frames[0].clone() }
-                    == Frame { number: None, ..stack.frames[0].clone() }
-        };
-        if is_idle
-            || stack.look == Look::Native
-                && stack.sanitizer.is_none()
-                && stack.frames.len() == 1
-                && stacks[at + 1..].iter().take(256).any(is_repeated)
-        {
-            stacks[at].role = Role::Bystander;
-        }
-    }
+pub fn is_of_rust(line: &str, below: &str) -> bool {
+    pattern!(r"^ {12,}at [^ ]+:[0-9]+$").is_match(below) && pattern!("^ *[0-9]+: ").is_match(line)
 }

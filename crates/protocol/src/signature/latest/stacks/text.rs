@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use super::blame::blamed;
 use super::frame::Frame;
 use super::look::Look;
+use super::packages;
 use super::scan::{Role, Stack};
 use super::{Stacks, is_of_a_debugger, without_thread};
 use crate::signature::latest::lines;
@@ -20,8 +21,7 @@ impl Stacks {
     /// Masked, as `text` is.
     pub fn complete(mut self, text: &str) -> String {
         self.all.extend(self.remarks.stacks());
-        let named =
-            named_frames(text, &Vec::from_iter(self.all.iter().filter(|stack| stack.is_for_a_reader())));
+        let named = named_frames(text, &self.all);
         let mut positions = BTreeSet::from_iter(named.iter().filter_map(|frame| frame.position));
         positions.extend(self.remarks.positions(text));
         let (mut places, mut parts) = (Vec::new(), Vec::new());
@@ -49,7 +49,10 @@ impl Stacks {
         positions
             .extend(nameless.captures_iter(&text).filter_map(|found| Some((found[1].parse().ok()?, None))));
         if stops_anywhere(&text) {
-            positions.clear();
+            let others = other_failures(&text);
+            let frames = named_frames(&others, &self.all).into_iter();
+            positions =
+                frames.filter_map(|frame| frame.position).chain(self.remarks.positions(&others)).collect();
         }
         nameless.replace_all(text.trim_start_matches([';', ' ']), "").into_owned()
             + &lines::suffix(&positions)
@@ -69,7 +72,7 @@ impl Stacks {
 
 /// The frames that are to blame, but for those that a reader has `named` or has left out on purpose.
 fn lacking(stack: &Stack, text: &str, named: &[&Frame]) -> Vec<Frame> {
-    if !stack.is_for_a_reader() {
+    if !stack.is_for_a_reader() || stack.is_in_a_panic {
         return blamed(stack);
     }
     let is_explained = !named.is_empty() || text.contains("panicked at ") || text.contains(" of line ");
@@ -77,9 +80,11 @@ fn lacking(stack: &Stack, text: &str, named: &[&Frame]) -> Vec<Frame> {
     // A sanitizer has only seen the abort that follows another report.
     let aborts = pattern!("deadly signal|: (ABRT|ILL|TRAP)|target exited");
     let abort = stack.sanitizer.as_ref().and_then(|sort| aborts.find(sort));
-    let has_asserted = stack.frames.iter().any(|frame| frame.name.contains("__assert_fail"));
+    // An assertion names its bug, unless it is of a condition that the function was given.
+    let has_asserted = stack.frames.iter().any(|frame| frame.name.contains("__assert_fail"))
+        && !pattern!(r#"Assertion [`'][a-z_]+( && (".*"|[a-z_]+))?' failed"#).is_match(text);
     if abort.is_some_and(|sort| !text.contains(sort.as_str()))
-        || is_explained && (has_asserted || stops_anywhere(text))
+        || is_explained && (has_asserted || stops_anywhere(text) && !is_of_a_dump(stack))
     {
         return Vec::new();
     }
@@ -92,7 +97,10 @@ fn lacking(stack: &Stack, text: &str, named: &[&Frame]) -> Vec<Frame> {
         if !frames.first().is_some_and(|first| first.only_fails() && is_of_the_crash(first))
             || text.contains("; ")
         {
-            return Vec::new();
+            let innermost = stack.frames.iter().find(|frame| !frame.is_standard);
+            let is_read = innermost.is_some_and(|frame| named.contains(&frame));
+            let user = packages::user(stack, text).filter(|user| is_read && !named.contains(user));
+            return Vec::from_iter(user.cloned());
         }
     }
     frames.retain(|frame| !is_named(frame));
@@ -108,18 +116,20 @@ fn with_parameters(mut text: String, frame: &Frame) -> String {
     text
 }
 
-/// The frames whose functions the text names. Of several with one name, it is those nearest to the top of their stacks.
-fn named_frames<'a>(text: &str, stacks: &[&'a Stack]) -> Vec<&'a Frame> {
+/// The frames whose functions the text names. Of several with one name, it is those nearest to the top of the stacks
+/// that the text is of.
+fn named_frames<'a>(text: &str, stacks: &'a [Stack]) -> Vec<&'a Frame> {
     fn last_word(name: &str) -> &str {
         name.rsplit(['.', ':', ' ', '#']).next().unwrap_or(name)
     }
     let places =
         pattern!(r"(?: (?:in|under|and) |stack[a-z_]*=|trace=|frames=)(?:new |<[^;]* as [^ ]*>)?([^ ;,]+)");
-    let names =
-        BTreeSet::from_iter(places.captures_iter(text).map(|found| last_word(found.extract::<1>().1[0])));
+    let names = places.captures_iter(text).map(|found| last_word(found.extract::<1>().1[0]));
+    let names = BTreeSet::from_iter(names.filter(|name| !name.is_empty()));
     let mut found = Vec::new();
-    for stack in stacks {
-        let mut depth = if stack.role == Role::Origin { usize::MAX / 2 } else { 0 };
+    for stack in stacks.iter().filter(|stack| stack.is_for_a_reader()) {
+        let mut depth =
+            if stack.role == Role::Origin || is_left_out(stack, text) { usize::MAX / 2 } else { 0 };
         for frame in stack.frames.iter().filter(|frame| !frame.name.ends_with("<anonymous>")).take(MOST_NAMED)
         {
             let masked = mask_place(&frame.name);
@@ -136,13 +146,27 @@ fn named_frames<'a>(text: &str, stacks: &[&'a Stack]) -> Vec<&'a Frame> {
         .collect()
 }
 
+/// Whether the stack is of an exception whose message the text lacks, such as one that was handled.
+fn is_left_out(stack: &Stack, text: &str) -> bool {
+    let exception = pattern!(r"[A-Za-z0-9_.$]*(Error|Exception)(:[^\[{(]*|$)").find(&stack.message);
+    stack.look == Look::Managed && exception.is_some_and(|found| !text.contains(&mask(found.as_str())))
+}
+
 /// Where a program runs out of time or of room is chance.
 fn stops_anywhere(text: &str) -> bool {
     let limits = pattern!(
-        r"(?i-u)stack[ -]?overflow|RecursionError|maximum call stack|SystemStackError|libFuzzer: (timeout|out-of)|test timed out|"
-        r"OutOfMemory|KeyboardInterrupt|SIG(INT|QUIT|ALRM|TERM|XCPU)"
+        r"(?-u)\b((?i:stack[ -]overflow|maximum call stack)|(StackOverflow|OutOfMemory|Recursion|SystemStack)(Error|Exception)|"
+        r"libFuzzer: (timeout|out-of)|test timed out|KeyboardInterrupt|SIG(INT|QUIT|ALRM|TERM|XCPU))\b|Timeout \(\x01"
     );
     limits.is_match(text)
+}
+
+/// The parts of such a text that are crashes of their own, as one during a shutdown is.
+fn other_failures(text: &str) -> String {
+    let is_a_crash =
+        pattern!(r"Sanitizer: |^panicked at |^panic: |^[A-Za-z0-9_.$]*(Error|Exception)(:| in )");
+    let parts = pattern!("; |, from ").split(text);
+    Vec::from_iter(parts.filter(|part| is_a_crash.is_match(part) && !stops_anywhere(part))).join("; ")
 }
 
 /// With such an exception, a harness ends after it has printed the one that matters.
@@ -154,9 +178,9 @@ fn is_only_a_verdict(text: &str) -> bool {
     verdict.is_match(text)
 }
 
-/// Java lists the threads of a deadlock by their names.
+/// Java lists the threads of a deadlock by their names, and Python those of a hang by their addresses.
 fn is_of_a_dump(stack: &Stack) -> bool {
-    pattern!(r#"^"[^"]*":$|^java\.lang\.Thread\.State"#).is_match(&stack.heading)
+    pattern!(r#"^"[^"]*":$|^Thread 0x.*call first|^java\.lang\.Thread\.State"#).is_match(&stack.heading)
 }
 
 /// Masked. It says which error the frames below it are of.
