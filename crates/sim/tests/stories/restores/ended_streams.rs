@@ -392,6 +392,8 @@ fn nor_does_a_job_that_opens_its_name_after_a_late_note() {
         append(&cluster, "main", named + 1).await.unwrap();
         let close = |node: Node| async move { node.close_tree("other", None).await };
         cluster.call("query-1", close).await.unwrap();
+        let describe = || cluster.call("query-1", |node| async move { node.describe_tree("other").await });
+        describe().await.unwrap();
         cluster.pause("query-1");
         ["ingest-0", "query-0"].iter().for_each(|node| cluster.kill(node));
         copy.restore_unwitnessed(&tree);
@@ -402,6 +404,8 @@ fn nor_does_a_job_that_opens_its_name_after_a_late_note() {
 
         cluster.resume("query-1");
         wait(8.0).await;
+        describe().await.expect_err("the descriptor has gone back");
+        wait(2.0).await;
         assert!(cluster.has_stopped("query-1"));
         assert_eq!(open_named(&cluster, "main").await, named);
         assert_eq!(append(&cluster, "main", named + 1).await.unwrap_err().code, Code::Conflict);
