@@ -149,7 +149,13 @@ async fn a_copy_of_a_fixed_bugs_crash_is_no_return_unless_its_tree_is_unknown() 
     program
         .ok(&["mark", "raft-foreign", bugs["bugs"][0]["signature"].as_str().unwrap(), "--status", "fixed"])
         .await;
-    for (tree, code) in [("raft-foreign", 0), ("raft-2", 1)] {
+    // The same holds for a file with a tree's ids that does not name the tree.
+    world.write("ids.csv", "depth,id,parent,key,kind,body\n0,4294967296,,c0,crash,lost write 7\n");
+    program.ok(&["import", "raft-unnamed", "ids.csv"]).await;
+    program
+        .ok(&["mark", "raft-unnamed", bugs["bugs"][0]["signature"].as_str().unwrap(), "--status", "fixed"])
+        .await;
+    for (tree, code) in [("raft-foreign", 0), ("raft-unnamed", 0), ("raft-2", 1)] {
         assert_eq!(program.run(&["bugs", tree, "--fail-on", "new"]).await.code, Some(code), "{tree}");
     }
 }

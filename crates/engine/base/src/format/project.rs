@@ -64,6 +64,8 @@ pub struct StoredMark {
     /// Of a bug that is fixed or that an edit may move, if its tree had it.
     pub text: Option<String>,
     /// The signatures of the marks that the bug had inherited. For its crashes, this one takes their place.
+    ///
+    /// A fix whose time is that of a run has its own here too, since it undoes what marks through copies have settled.
     pub replaces: BTreeSet<Signature>,
     pub order: u64,
 }

@@ -6,16 +6,16 @@ use rangemap::RangeSet;
 use rootline_macros::boxed;
 use rootline_protocol::identity::Incarnation;
 use rootline_protocol::{
-    COPIED_IDS, Code, CopiedIds, EventFilter, FOREIGN_IDS, NodeId, Result, SearchQuery, Status, copies_tree,
+    COPIED_IDS, Code, CopiedIds, EventFilter, FOREIGN_IDS, NodeId, Result, SearchQuery, copies_tree,
 };
 
 use super::bugs::Comparison;
 use super::marks::Marks;
-use super::verdict::Inherited;
+use super::verdict::is_settled;
 use super::{Grouping, Triage};
 use crate::base::Trace;
 use crate::catalog::{Catalog, Freshness, Tree};
-use crate::format::bug_table::{Group, Summary};
+use crate::format::bug_table::Summary;
 use crate::query::across::search;
 
 const RECORDS_IN_A_PAGE: usize = 1000;
@@ -60,7 +60,9 @@ impl Triage {
             let mut broken = marks.iter().filter(|marks| marks.are_broken_by(bug, crashes)).peekable();
             if broken.peek().is_some()
                 && is_copy(&crashes.newest.id)
-                && broken.all(|marks| is_settled(tree, crashes, marks.by_bug.get(bug).map_or(&[], |all| all)))
+                && broken.all(|marks| {
+                    is_settled(&tree.name, *bug, crashes, marks.by_bug.get(bug).map_or(&[], |all| all))
+                })
             {
                 return None;
             }
@@ -106,15 +108,6 @@ impl Triage {
             copies => copies,
         }
     }
-}
-
-/// Whether one of these marks was made through the tree once it had the crashes, and no later one has an earlier time.
-fn is_settled(tree: &Tree, crashes: &Group, marks: &[Inherited]) -> bool {
-    let mut earliest_ms = u64::MAX;
-    marks.iter().rev().filter(|each| each.mark.status == Status::Fixed).any(|Inherited { mark, .. }| {
-        earliest_ms = earliest_ms.min(mark.fixed_after_ms);
-        mark.tree == tree.name && mark.marked_ms >= crashes.newest.ms && mark.fixed_after_ms == earliest_ms
-    })
 }
 
 /// Whether these ids cover all the `nodes` that the tree had before it was pruned. A copy may have stopped early.

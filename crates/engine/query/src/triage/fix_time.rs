@@ -10,7 +10,7 @@ use futures::TryStreamExt;
 use futures::future::try_join_all;
 use rangemap::RangeSet;
 use rootline_macros::boxed;
-use rootline_protocol::{NodeId, Result, Signature, Status};
+use rootline_protocol::{NodeId, Result, Signature};
 
 use super::copies::Copies;
 use super::scan::FILES_IN_FLIGHT;
@@ -18,7 +18,6 @@ use super::{Grouping, Triage};
 use crate::base::{Trace, id};
 use crate::catalog::{Catalog, Cut, Tree};
 use crate::format::bug_table::Summary;
-use crate::format::project::StoredMark;
 use crate::lsm::{FileBlocks, Region};
 use crate::query::across::all_blocks;
 
@@ -31,40 +30,47 @@ pub struct Fix<'a> {
     /// The marked tree's bugs, and those of them that the mark is on.
     pub summary: &'a Summary,
     pub heirs: BTreeSet<Signature>,
-    /// The marks that it takes the place of, latest last.
-    pub replaced: Vec<&'a StoredMark>,
+    /// The time that its earlier marks give.
+    pub so_far: Option<u64>,
+}
+
+pub enum FixTime {
+    /// The marked tree has run until then.
+    OfRun(u64),
+    /// It is 0 if no earlier mark shows a time either, so that every crash that has run is a return.
+    Kept(u64),
 }
 
 impl Triage {
-    /// It is 0 if neither the tree nor an earlier mark shows a time, so that every crash that has run is a return.
     #[boxed]
     pub(super) async fn time_of_fix(
         self: &Arc<Self>,
         catalog: &Arc<Catalog>,
         tree: &Arc<Tree>,
         kinds: &BTreeSet<String>,
-        Fix { summary, heirs, replaced }: Fix<'_>,
-    ) -> Result<u64> {
-        let fixes = replaced.iter().filter(|mark| mark.status == Status::Fixed);
-        let last_fixes = BTreeMap::from_iter(fixes.map(|mark| (mark.signature, mark.fixed_after_ms)));
-        let so_far = last_fixes.into_values().min();
-
-        let Copies { local, foreign } = self.copies_in(catalog, tree).await?;
+        Fix { summary, heirs, so_far }: Fix<'_>,
+    ) -> Result<FixTime> {
+        let Copies { local: mut skipped, foreign } = self.copies_in(catalog, tree).await?;
+        // Campaigns may come from elsewhere, so a foreign node gives a fix its first time. It never makes that later.
+        skipped.extend(foreign.into_iter().filter(|_| so_far.is_some()));
         let newest = |summary: &Summary| {
             let crashes = heirs.iter().filter_map(|heir| summary.groups.get(heir)).map(|bug| bug.newest);
             crashes.max_by_key(|crash| crash.ms)
         };
         let Some(last) = newest(summary) else {
-            return Ok(last_run_ms(tree, &local).await?.or(so_far).unwrap_or(0));
+            return Ok(last_run_ms(tree, &skipped)
+                .await?
+                .map_or(FixTime::Kept(so_far.unwrap_or(0)), FixTime::OfRun));
         };
-        // Campaigns may come from elsewhere, so a foreign crash gives a fix its first time. It never makes that later.
-        let mut skipped = local;
-        skipped.extend(foreign.into_iter().filter(|_| so_far.is_some()));
         if !skipped.contains(&last.id) {
-            return Ok(last.ms);
+            return Ok(FixTime::OfRun(last.ms));
         }
         let own = self.count(tree, &Grouping { skipped, ..Grouping::of(tree, kinds).await? }).await?.summary;
-        Ok(so_far.unwrap_or(0).min(last.ms).max(newest(&own).map_or(0, |crash| crash.ms)))
+        let kept = so_far.unwrap_or(0).min(last.ms);
+        Ok(newest(&own)
+            .map(|crash| crash.ms)
+            .filter(|&ms| ms >= kept)
+            .map_or(FixTime::Kept(kept), FixTime::OfRun))
     }
 }
 

@@ -13,11 +13,11 @@ use rootline_protocol::{
 };
 
 use super::bugs::Comparison;
-use super::fix_time::Fix;
+use super::fix_time::{Fix, FixTime};
 use super::moves::{may_have_moved, moved_heirs};
 use super::old_marks::{heirs_by_time, is_old, is_unexplained, lacks_a_keep_rule, may_have_lost_its_rules};
 use super::regrouping::is_part_of;
-use super::verdict::{Inherited, has_returned};
+use super::verdict::{Inherited, has_returned, standing_fix_ms};
 use super::{Findings, Grouping, Triage, has_findings};
 use crate::base::Trace;
 use crate::catalog::{Catalog, Freshness, Tree};
@@ -64,7 +64,7 @@ impl Triage {
         let inherited = project.marks_for(readable).filter(|mark| {
             heirs_in(&summary, mark).contains(&signature)
                 || may_have_moved(mark, &texts)
-                    && moved_heirs(mark, &[mark.signature].into(), &project, None, &texts)
+                    && moved_heirs(mark, &[mark.signature].into(), &project, None, &BTreeSet::new(), &texts)
                         .contains_key(&signature)
         });
         let text = summary.groups.get(&signature).map(|bug| &bug.text);
@@ -98,15 +98,15 @@ impl Triage {
         // The next campaign may have run already, so the time of the mark would miss its crashes.
         let heirs = heirs_in(&summary, &mark);
         mark.fixed_after_ms = if is_fixed {
-            let is_replaced = |other: &&StoredMark| {
-                other.signature == signature || mark.replaces.contains(&other.signature)
-            };
-            let fix = Fix {
-                summary: &summary,
-                heirs,
-                replaced: project.marks_for(readable).filter(is_replaced).collect(),
-            };
-            self.time_of_fix(catalog, &tree, &query.kinds, fix).await?
+            let so_far = time_so_far(&mark, &project, readable, &summary);
+            let fix = Fix { summary: &summary, heirs, so_far };
+            match self.time_of_fix(catalog, &tree, &query.kinds, fix).await? {
+                FixTime::Kept(ms) => ms,
+                FixTime::OfRun(ms) => {
+                    mark.replaces.insert(signature);
+                    ms
+                }
+            }
         } else {
             heirs.iter().map(|heir| summary.groups[heir].newest.ms).max().unwrap_or(0)
         };
@@ -201,12 +201,14 @@ impl Triage {
         let (mut by_bug, mut marked_trees) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
         let (mut unfollowed, mut moved, texts) =
             (Vec::new(), BTreeMap::new(), compared.found.summary.texts());
+        let unpruned = compared.found.remaining.is_none().then_some(&compared.found.summary);
+        let now = compared.grouping.rules.naming();
+        let baseline = compared.earlier.as_ref().map(|earlier| earlier.summary.texts()).unwrap_or_default();
         for mark in project.marks_for(readable).collect_vec() {
             let mut heirs = BTreeSet::from_iter(
                 compared.both().flat_map(|found| heirs_in(&found.summary, mark)).chain([mark.signature]),
             );
-            let namings =
-                mark.namings.iter().filter_map(|naming| project.namings.get(naming)).cloned().collect_vec();
+            let namings = namings_of(mark, project);
             // Later steps may have joined the marked crashes with others, or have left their signature to others.
             let is_of_earlier_steps = namings.iter().all(|then| then.steps != Steps::Latest);
             let may_be_split = mark.status == Status::Known
@@ -243,7 +245,7 @@ impl Triage {
                     .unwrap_or_else(|| only_renamed(mark, &namings, compared));
             }
             if may_have_moved || marked.is_some_and(|marked| !heirs.is_disjoint(&heirs_in(marked, mark))) {
-                let moves = moved_heirs(mark, &heirs, project, marked, &texts);
+                let moves = moved_heirs(mark, &heirs, project, marked, &baseline, &texts);
                 heirs.extend(moves.keys());
                 moved.extend(moves);
             }
@@ -263,7 +265,7 @@ impl Triage {
                 by_bug.entry(heir).or_default().push(Inherited {
                     mark: mark.clone(),
                     namings: namings.clone(),
-                    is_on_the_whole: is_on_the_whole(mark.signature, &namings, heir, compared),
+                    is_on_the_whole: is_on_the_whole(mark.signature, &namings, heir, unpruned, now),
                     is_in_doubt: is_in_doubt || is_on_a_part_of_pruned(mark, heir, &compared.found),
                     is_guess: is_in_doubt && is_old(&namings),
                 });
@@ -299,6 +301,29 @@ impl Triage {
             found => found.map(|found| found.remaining.unwrap_or(found.summary)),
         }
     }
+}
+
+fn namings_of(mark: &StoredMark, project: &Project) -> Vec<Naming> {
+    mark.namings.iter().filter_map(|naming| project.namings.get(naming)).cloned().collect()
+}
+
+/// That of the fixes whose place the `new` mark takes. Its tree has the `marked` bugs.
+fn time_so_far(new: &StoredMark, project: &Project, readable: &Trees, marked: &Summary) -> Option<u64> {
+    let (bug, now) = (new.signature, project.naming());
+    let is_replaced = |mark: &&StoredMark| {
+        mark.status == Status::Fixed && (mark.signature == bug || new.replaces.contains(&mark.signature))
+    };
+    let inherit = |mark: &StoredMark| {
+        let namings = namings_of(mark, project);
+        Inherited {
+            is_on_the_whole: is_on_the_whole(mark.signature, &namings, bug, Some(marked), &now),
+            is_in_doubt: heirs_in_doubt(mark, &namings, [marked].into_iter()).contains(&bug),
+            is_guess: false,
+            mark: mark.clone(),
+            namings,
+        }
+    };
+    standing_fix_ms(bug, &project.marks_for(readable).filter(is_replaced).map(inherit).collect_vec())
 }
 
 pub(super) fn heirs_in(summary: &Summary, mark: &StoredMark) -> BTreeSet<Signature> {
@@ -338,13 +363,18 @@ fn heirs_when_marked(marked: &Summary, mark: &StoredMark) -> BTreeSet<Signature>
 }
 
 /// Whether all of the bug's crashes had the `marked` signature under one of these namings.
-fn is_on_the_whole(marked: Signature, namings: &[Naming], bug: Signature, compared: &Comparison) -> bool {
-    let Comparison { grouping, found, .. } = compared;
-    match marked == bug && found.remaining.is_none() {
-        true => namings
-            .iter()
-            .any(|then| !found.summary.renamings.contains(&(under(then.fingerprint(), ANOTHER), bug))),
-        false => namings.iter().all(|then| !then.may_be_joined_by(grouping.rules.naming())),
+fn is_on_the_whole(
+    marked: Signature,
+    namings: &[Naming],
+    bug: Signature,
+    found: Option<&Summary>,
+    now: &Naming,
+) -> bool {
+    match found.filter(|_| marked == bug) {
+        Some(found) => {
+            namings.iter().any(|then| !found.renamings.contains(&(under(then.fingerprint(), ANOTHER), bug)))
+        }
+        None => namings.iter().all(|then| !then.may_be_joined_by(now)),
     }
 }
 

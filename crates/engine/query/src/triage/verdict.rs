@@ -40,12 +40,49 @@ impl Inherited {
     }
 }
 
+/// The places of the later marks that overrule the one `at` this place.
+fn overruling(bug: Signature, all: &[Inherited], at: usize) -> impl Iterator<Item = usize> {
+    (at + 1..all.len()).filter(move |&later| !all[later].is_in_doubt && all[later].overrules(&all[at], bug))
+}
+
+/// The earliest time among a bug's `fixed` marks that none of the others overrules.
+pub fn standing_fix_ms(bug: Signature, fixes: &[Inherited]) -> Option<u64> {
+    let standing = (0..fixes.len()).filter(|&at| overruling(bug, fixes, at).next().is_none());
+    standing.map(|at| fixes[at].mark.fixed_after_ms).min()
+}
+
+/// Whether each fix that these crashes break was marked again through their `tree`, once that had them.
+pub fn is_settled(tree: &str, bug: Signature, crashes: &Group, all: &[Inherited]) -> bool {
+    let is_broken = |at: usize| has_returned(crashes, &all[at].mark);
+    let settles = |at: usize| {
+        let mark = &all[at].mark;
+        mark.status == Status::Fixed && mark.tree == tree && mark.marked_ms >= crashes.newest.ms
+    };
+    // A later mark that has only kept the time undoes nothing.
+    let is_renewed = |at: usize| {
+        let mark = &all[at].mark;
+        let renews = |earlier: &Inherited| {
+            earlier.is_on_the_whole
+                && !earlier.is_in_doubt
+                && mark.fixed_after_ms >= earlier.mark.fixed_after_ms
+        };
+        !mark.replaces.contains(&mark.signature)
+            && (0..at).any(|earlier| settles(earlier) && renews(&all[earlier]))
+    };
+    let is_answered = |at: usize| {
+        settles(at)
+            || is_renewed(at)
+            || overruling(bug, all, at).any(|later| settles(later) || !is_broken(later))
+    };
+    (0..all.len()).any(settles) && (0..all.len()).filter(|&at| is_broken(at)).all(is_answered)
+}
+
 /// A bug's status and link by one project's marks, and whether it has returned.
 pub fn verdict(bug: Signature, crashes: Option<&Group>, all: &[Inherited]) -> Option<(Mark, bool)> {
     let marks = all.iter().map(|inherited| &inherited.mark).collect_vec();
     let is_broken = |&at: &usize| {
         crashes.is_some_and(|crashes| has_returned(crashes, marks[at]))
-            && !all[at + 1..].iter().any(|later| !later.is_in_doubt && later.overrules(&all[at], bug))
+            && overruling(bug, all, at).next().is_none()
     };
     if let Some(broken) = (0..all.len()).rfind(is_broken) {
         return Some((project::shown(&marks[..=broken])?, true));

@@ -1,14 +1,15 @@
 //! No bug is called old, new or returned without proof.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use rootline_engine::Node;
 use rootline_protocol::{
-    BugsQuery, COPIED_IDS, Code, CopiedIds, Event, NodeId, Payloads, Rule, Status, Trees, Trend,
+    BugsQuery, COPIED_IDS, Code, CopiedIds, Event, FOREIGN_IDS, NodeId, Payloads, Rule, Status, Trees, Trend,
 };
 use rootline_sim::layout::Object;
 use rootline_sim::workload::fall_silent;
-use rootline_sim::{Tree, persist};
+use rootline_sim::{Cluster, Tree, persist};
 
 use crate::bugs::{against, crash, with_tables};
 use crate::kit::*;
@@ -148,14 +149,14 @@ fn a_copied_crash_is_no_return_and_hides_none() {
     });
 }
 
-/// As `copy-paths` records them.
-async fn record_copies(tree: &Tree, records: &'static str, ids: Range<NodeId>) {
+/// As `copy-paths` or an import records them.
+async fn record_copies(tree: &Tree, records: &'static str, kind: &'static str, ids: Range<NodeId>) {
     let (name, records) = (tree.name, Tree::create(&tree.cluster, records, 1).await);
     let mut pen = Pen::open(&records, "query-0").await;
     let origin = tree.cluster.call("query-0", move |node| async move { node.incarnation(name).await }).await;
     let (key, body, mut payload) =
         (format!("{:016x}", origin.unwrap()), CopiedIds(ids).to_string(), Payloads::default());
-    payload.push(Some(&key), [Event { kind: COPIED_IDS, time: None, body: body.as_bytes() }]);
+    payload.push(Some(&key), [Event { kind, time: None, body: body.as_bytes() }]);
     let id = records.model.lock().add(pen.stream, None, payload);
     pen.send(id..id + 1).await;
 }
@@ -177,7 +178,7 @@ fn only_a_node_that_has_run_gives_the_time_of_a_fix() {
         let mut idle = Pen::open(&monday, "query-0").await;
         check("a stream without nodes").await;
         let copy = crash(&mut idle, 1, "torn page").await;
-        record_copies(&monday, "main--rootline-copies", copy..copy + 1).await;
+        record_copies(&monday, "main--rootline-copies", COPIED_IDS, copy..copy + 1).await;
         check("a copy").await;
         fall_silent(&monday.cluster).await;
         check("merges").await;
@@ -208,7 +209,7 @@ fn a_copy_is_no_return_after_a_pruning_and_a_mark_through_it_hides_none() {
                 Pen::open(&copies, "query-0").await.write_alike(1, None, b"own").await;
             }
             // The copy has stopped early.
-            record_copies(&copies, "main--rootline-copies", root..last + 2).await;
+            record_copies(&copies, "main--rootline-copies", COPIED_IDS, root..last + 2).await;
             copies.close().await;
             copies.run_pruning(&keep(kept), false).await.unwrap();
             assert_eq!(statuses(&copies, None).await, [status], "with {kept} kept");
@@ -219,6 +220,108 @@ fn a_copy_is_no_return_after_a_pruning_and_a_mark_through_it_hides_none() {
             }
         });
     }
+}
+
+/// A tree whose nodes are all copies of this kind. It is named after its `records`.
+async fn copied_night(
+    cluster: &Arc<Cluster>,
+    records: &'static str,
+    kind: &'static str,
+    messages: &[&str],
+) -> Arc<Tree> {
+    let tree = night(cluster, records.strip_suffix("--rootline-copies").unwrap(), messages).await;
+    record_copies(&tree, records, kind, 0..NodeId::MAX).await;
+    tree
+}
+
+#[test]
+fn a_foreign_import_gives_a_fix_its_first_time_and_never_a_later_one() {
+    for message in ["lost write", "torn page"] {
+        stories(0..1, |world| async move {
+            let cluster = &with_tables(&world, 1).await.0.cluster;
+            let sunday = night(cluster, "web-0", &["lost write"]).await;
+            let monday = copied_night(cluster, "web-1--rootline-copies", FOREIGN_IDS, &[message]).await;
+            mark(&monday, "lost write at N", Status::Fixed, None).await.unwrap();
+            let tuesday = night(cluster, "web-2", &["lost write"]).await;
+            let archive = copied_night(cluster, "web-old--rootline-copies", FOREIGN_IDS, &[message]).await;
+            mark(&archive, "lost write at N", Status::Fixed, None).await.unwrap();
+            let found = [statuses(&sunday, None).await, statuses(&tuesday, None).await];
+            assert_eq!(found, [["fixed"], ["returned"]], "through {message}");
+        });
+    }
+}
+
+#[test]
+fn only_a_mark_on_the_returned_bug_settles_a_foreign_import() {
+    stories(0..1, |world| async move {
+        let cluster = &with_tables(&world, 1).await.0.cluster;
+        let monday = night(cluster, "web-1", &["alice", "bob"]).await;
+        mark(&monday, "alice at N", Status::Fixed, None).await.unwrap();
+        let tuesday = copied_night(cluster, "web-2--rootline-copies", FOREIGN_IDS, &["alice", "bob"]).await;
+        let kept = copied_night(cluster, "web-kept--rootline-copies", COPIED_IDS, &["alice", "bob"]).await;
+        mark(&tuesday, "bob at N", Status::Fixed, None).await.unwrap();
+        assert_eq!(statuses(&tuesday, None).await, ["returned", "fixed"]);
+        set_rules(&monday, &[Rule::Mask("alice|bob".into())], None).await.unwrap();
+        assert_eq!(statuses(&tuesday, None).await, ["returned"]);
+        for (tree, status) in [(&kept, "returned"), (&tuesday, "fixed"), (&kept, "fixed")] {
+            mark(tree, "N at N", Status::Fixed, None).await.unwrap();
+            assert_eq!(statuses(&tuesday, None).await, [status], "through {}", tree.name);
+        }
+    });
+}
+
+#[test]
+fn a_mark_through_a_campaign_undoes_those_through_foreign_imports() {
+    stories(0..1, |world| async move {
+        let cluster = &with_tables(&world, 1).await.0.cluster;
+        let monday = night(cluster, "web-1", &["alice"]).await;
+        mark(&monday, "alice at N", Status::Fixed, None).await.unwrap();
+        let tuesday = copied_night(cluster, "web-2--rootline-copies", FOREIGN_IDS, &["alice"]).await;
+        let wednesday = copied_night(cluster, "web-3--rootline-copies", FOREIGN_IDS, &["alice"]).await;
+        for (tree, expected) in [
+            (&tuesday, [["fixed"], ["returned"]]),
+            (&wednesday, [["fixed"], ["fixed"]]),
+            (&monday, [["returned"], ["returned"]]),
+            (&wednesday, [["returned"], ["fixed"]]),
+        ] {
+            mark(tree, "alice at N", Status::Fixed, None).await.unwrap();
+            let found = [statuses(&tuesday, None).await, statuses(&wednesday, None).await];
+            assert_eq!(found, expected, "through {}", tree.name);
+        }
+    });
+}
+
+#[test]
+fn a_mark_through_a_copy_keeps_the_time_of_the_fix_that_stands() {
+    stories(0..1, |world| async move {
+        let cluster = &with_tables(&world, 1).await.0.cluster;
+        let monday = night(cluster, "web-1", &["alice"]).await;
+        mark(&monday, "alice at N", Status::Fixed, None).await.unwrap();
+        set_rules(&monday, &[Rule::Mask("alice".into())], None).await.unwrap();
+        let tuesday = night(cluster, "web-2", &["alice"]).await;
+        mark(&tuesday, "N at N", Status::Fixed, None).await.unwrap();
+        let wednesday = night(cluster, "web-3", &["alice"]).await;
+        let kept = copied_night(cluster, "web-kept--rootline-copies", COPIED_IDS, &["alice"]).await;
+        mark(&kept, "N at N", Status::Fixed, None).await.unwrap();
+        let found = [statuses(&tuesday, None).await, statuses(&wednesday, None).await];
+        assert_eq!(found, [["fixed"], ["returned"]]);
+    });
+}
+
+#[test]
+fn a_mark_through_a_copy_takes_no_time_from_the_fix_of_one_part() {
+    stories(0..1, |world| async move {
+        let cluster = &with_tables(&world, 1).await.0.cluster;
+        let monday = night(cluster, "web-1", &["HTTP 409", "HTTP 503"]).await;
+        mark(&monday, "HTTP N at N", Status::Fixed, None).await.unwrap();
+        set_rules(&monday, &[keep_status()], None).await.unwrap();
+        let tuesday = night(cluster, "web-2", &["HTTP 409", "HTTP 503"]).await;
+        mark(&tuesday, "HTTP N at N [HTTP 503]", Status::Fixed, None).await.unwrap();
+        set_rules(&monday, &[], None).await.unwrap();
+        let kept = copied_night(cluster, "web-kept--rootline-copies", COPIED_IDS, &["HTTP 503"]).await;
+        mark(&kept, "HTTP N at N", Status::Fixed, None).await.unwrap();
+        assert_eq!(statuses(&tuesday, None).await, ["returned"]);
+    });
 }
 
 #[test]

@@ -104,3 +104,27 @@ fn marks_follow_a_bug_that_an_edit_has_moved() {
         assert_eq!(statuses(&*night(cluster, "web-5", &[&key_error(44)]).await, None).await, ["none"]);
     });
 }
+
+#[test]
+fn known_moves_to_no_bug_that_ran_beside_it_in_the_baseline() {
+    stories(0..1, |world| async move {
+        let cluster = &with_tables(&world, 1).await.0.cluster;
+        let monday = night(cluster, "web-1", &[&key_error(40)]).await;
+        mark(&monday, &text_of_key_error(40), Status::Known, None).await.unwrap();
+        night(cluster, "web-both", &[&key_error(40), &key_error(45)]).await;
+        night(cluster, "web-both-moved", &[&key_error(42), &key_error(47)]).await;
+        night(cluster, "web-moved", &[&key_error(42)]).await;
+        night(cluster, "web-quiet", &["disk full"]).await;
+        for (name, line, baseline, status) in [
+            ("web-2", 45, "web-both", "none"),
+            ("web-3", 46, "web-both", "none"),
+            ("web-4", 47, "web-both-moved", "none"),
+            ("web-5", 41, "web-both", "known"),
+            ("web-6", 45, "web-moved", "known"),
+            ("web-7", 45, "web-quiet", "known"),
+        ] {
+            let later = night(cluster, name, &[&key_error(line)]).await;
+            assert_eq!(statuses(&later, Some(baseline)).await, [status], "{line} against {baseline}");
+        }
+    });
+}
