@@ -9,7 +9,8 @@ use tokio::task::block_in_place;
 
 use crate::exit::is_retryable;
 use crate::import::{
-    Lookup, Memory, Options, Plan, Progress, Source, SourceArgs, Target, refuse_requoted_keys,
+    Lookup, Memory, Options, Plan, Progress, Source, SourceArgs, Target, add_recorded_tops,
+    refuse_requoted_keys,
 };
 use crate::output::{count, print};
 
@@ -32,11 +33,12 @@ pub async fn run(client: Client, Args { tree, file, stated, options }: Args) -> 
     let saved = Lookup::open(&client, &tree).await?;
     let (progress, name) = (Progress::new(), file.display());
     let prepare = async {
-        let plan =
+        let mut plan =
             block_in_place(|| Plan::new(&file, &options, saved.as_ref(), Memory::of_machine(), &progress))?;
         if let Some(saved) = saved.as_ref().filter(|_| options.quoting.is_some()) {
             refuse_requoted_keys(&plan, saved, &progress).await?;
         }
+        add_recorded_tops(&client, &mut plan).await?;
         anyhow::Ok(plan)
     };
     let plan = prepare.await.with_context(|| format!("nothing was imported from {name}"))?;

@@ -25,4 +25,4 @@ pub use paths::Paths;
 pub use plan::Plan;
 pub use progress::Progress;
 pub use requoted::refuse_requoted_keys;
-pub use target::{Lookup, Source, Target};
+pub use target::{Lookup, Source, Target, add_recorded_tops};

@@ -96,6 +96,7 @@ async fn records_of_copies_are_removed_only_with_their_tree() {
     world.write("night.csv", NIGHT);
     program.ok(&["import", "t", "night.csv"]).await;
     program.fails(&["drop", records], 1, &["only with that tree"]).await;
+    program.fails(&["close", records], 1, &["only with that tree"]).await;
     for (method, call) in [("POST", "prune"), ("PUT", "policy")] {
         let request = http.request(method, &format!("/v1/trees/{records}/{call}")).json(&json!({}));
         http.send(request).await.refused(409, "conflict");

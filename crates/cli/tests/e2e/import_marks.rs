@@ -124,3 +124,31 @@ async fn the_top_of_a_subtree_without_a_birth_may_be_any_node_that_looks_like_it
     world.write("whole", world.http().get("mine/export").await.to_string());
     program.fails(&["import", "second", "whole"], 1, &["cannot be told apart"]).await;
 }
+
+#[tokio::test]
+async fn a_root_without_a_birth_is_a_top_if_its_tree_got_it_as_one() {
+    let world = World::start().await;
+    let (program, first) = (world.program(), world.http().open("night").await);
+    let leaf = (first + 2).to_string();
+    world.http().append("night", &chain(first..first + 3, None)).await.assert_ok();
+    program.ok(&["copy-paths", "night", "archive", &leaf]).await;
+    program.ok(&["export", "night", "--under", &(first + 1).to_string(), "-o", "subtree.csv"]).await;
+    program.ok(&["import", "part", "subtree.csv"]).await;
+    world.write("file", world.http().get("part/export").await.to_string());
+    program.fails(&["import", "archive", "file"], 1, &["cannot be told apart"]).await;
+    assert!(program.ok(&["import", "part", "file"]).await.starts_with("Nothing to add"));
+
+    program.ok(&["import", "first", "file"]).await;
+    program.fails(&["copy-paths", "night", "first", &leaf], 1, &["cannot be told apart"]).await;
+}
+
+#[tokio::test]
+async fn our_csv_read_as_an_edge_list_keeps_no_apostrophe_unasked() {
+    let world = World::start().await;
+    let file = format!("{OURS},parent\n0,z,,k,,'- up,,z\n");
+    let options = ["--columns", "key=id,parent_key=parent,skip=depth,skip=key", "--roots", "self"];
+    world.write("file", &file);
+    world.program().fails(&[&["import", "t", "file"], &options[..]].concat(), 1, &["--apostrophes"]).await;
+    let options = [&options[..], &["--apostrophes", "strip"]].concat();
+    assert_eq!(imported(&world, &file, &options).await.0[0][2], "- up");
+}

@@ -5,7 +5,7 @@ use axum::body::Body;
 use rootline_protocol::identity::{Incarnation, Revision};
 use rootline_protocol::json::parse_request;
 use rootline_protocol::query_string::parse_seen;
-use rootline_protocol::{Policy, PruneRequest, PruneStatus, Result};
+use rootline_protocol::{Code, Policy, PruneRequest, PruneStatus, Result};
 use serde::de::DeserializeOwned;
 use serde_json::json;
 
@@ -36,6 +36,8 @@ pub struct Only {
 )]
 pub async fn close(call: Call) -> Reply<Json<Done>> {
     let (node, seen) = (call.node(Right::Admin)?, parse_seen(call.query())?);
+    // Clients repeat a close that gets a conflict.
+    keep_records_with_their_tree(&call, Code::BadRequest).await?;
     call.audited("close", node.close_tree(call.tree()?, seen)).await?;
     Ok(Json(Done {}))
 }
@@ -49,7 +51,7 @@ pub async fn close(call: Call) -> Reply<Json<Done>> {
 )]
 pub async fn prune(call: Call, body: Body) -> Reply<Json<PruneStatus>> {
     let (node, seen) = (call.node(Right::Admin)?, parse_seen(call.query())?);
-    keep_records_with_their_tree(&call).await?;
+    keep_records_with_their_tree(&call, Code::Conflict).await?;
     let (request, permit) = receive::<PruneRequest>(&call, body).await?;
     let (action, begin) =
         (format!("prune {}", json!(request)), node.begin_pruning(call.tree()?, seen, &request));
@@ -78,7 +80,7 @@ pub async fn pruning(call: Call) -> Reply<Json<Option<PruneStatus>>> {
 )]
 pub async fn set_policy(call: Call, body: Body) -> Reply<Json<Done>> {
     let (node, seen) = (call.node(Right::Admin)?, parse_seen(call.query())?);
-    keep_records_with_their_tree(&call).await?;
+    keep_records_with_their_tree(&call, Code::Conflict).await?;
     let (policy, _permit) = receive::<Policy>(&call, body).await?;
     call.audited(&format!("retain {}", json!(policy)), node.set_policy(call.tree()?, seen, Some(&policy)))
         .await?;

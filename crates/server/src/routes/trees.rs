@@ -96,20 +96,20 @@ pub async fn incarnation(call: Call) -> Reply<Json<TreeIncarnation>> {
 pub async fn drop_tree(call: Call) -> Reply<Json<Done>> {
     let node = call.node(Right::Admin)?;
     let seen = query_string::parse_seen(call.query())?;
-    keep_records_with_their_tree(&call).await?;
+    keep_records_with_their_tree(&call, Code::Conflict).await?;
     call.audited("drop", node.drop_tree(call.tree()?, seen)).await?;
     Ok(Json(Done {}))
 }
 
 /// Refuses a call that may remove the records of copies of a tree that is still there. Nothing would show their loss, so
-/// the next import would add its nodes again.
-pub(super) async fn keep_records_with_their_tree(call: &Call) -> Reply<()> {
+/// the next import would add its nodes again. Closed records would end all imports into the tree.
+pub(super) async fn keep_records_with_their_tree(call: &Call, refusal: Code) -> Reply<()> {
     let (node, records) = (call.node(Right::Admin)?, call.tree()?);
     let Some(target) = copies_target(records) else { return Ok(()) };
     match node.identify(target).await {
         Err(error) if error.code == Code::UnknownTree => Ok(()),
         Err(error) if error.is_retryable() => Err(error.into()),
-        _ => Err(Code::Conflict
+        _ => Err(refusal
             .error(format!(
                 "{records} says where the nodes of {target} came from, so it goes only with that tree. If it is damaged, \
                  put back what `rootline verify {target}` names, or drop {target} and restore that"

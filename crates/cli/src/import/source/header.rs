@@ -142,11 +142,11 @@ impl Header {
         Ok(Header { columns, links, row_numbers, writer })
     }
 
-    /// Whether it has the columns of Rootline's CSV, in their order.
-    pub fn is_as_our_csv(&self, names: &[&str]) -> bool {
+    /// Whether these are the columns of Rootline's CSV, in their order, whatever `--columns` makes of them.
+    pub fn is_as_our_csv(names: &[&str]) -> bool {
         let ours = [Depth, Id, Key, Kind, Time, Body, BodyBase64];
         let are_ours = |names: &[&str]| names.iter().zip(ours).all(|(name, ours)| is_same(name, ours.name()));
-        self.links != Links::Keys && names.windows(ours.len()).any(are_ours)
+        names.windows(ours.len()).any(are_ours)
     }
 }
 

@@ -122,7 +122,7 @@ impl Comparison<'_> {
 }
 
 /// The cluster's trees that have a file's node. There are several if one was restored under another name.
-async fn trees_with(client: &Client, id: NodeId, content: Content) -> Result<Vec<String>> {
+pub(super) async fn trees_with(client: &Client, id: NodeId, content: Content) -> Result<Vec<String>> {
     let ask = async |tree: String| (has(client, &tree, id, content).await, tree);
     let mut answers = stream::iter(client.list_trees().await?).map(ask).buffer_unordered(READS_IN_FLIGHT);
     let (mut trees, mut unanswered) = (Vec::new(), None);

@@ -20,6 +20,7 @@ mod lookup;
 mod refusals;
 mod respelled;
 mod saved;
+mod tops;
 mod upload;
 
 use std::ops::Range;
@@ -35,6 +36,7 @@ use self::comparison::Comparison;
 pub use self::lookup::Lookup;
 use self::refusals::{Refusal, Why};
 use self::saved::count_saved;
+pub use self::tops::add_recorded_tops;
 use super::{Options, Paths, Plan, Progress, SourceArgs};
 use crate::births::{DRAWN_IDS, Last, Name, Pinned, Provenance, Record, Records, TreeName};
 use crate::exit::has_code;

@@ -88,10 +88,11 @@ impl Table {
                 let names = Vec::from_iter(&record);
                 match Header::of_table(&names, options) {
                     Ok(mut header) => {
-                        if header.is_as_our_csv(&names) {
+                        let is_as_ours = Header::is_as_our_csv(&names);
+                        if is_as_ours && header.links != Links::Keys {
                             header.writer = Writer::OurCsv;
-                        } else if line.trim_ascii().starts_with(b"\"") {
-                            // As `rootline sql` marks an answer to which it has added an apostrophe.
+                        } else if is_as_ours || line.trim_ascii().starts_with(b"\"") {
+                            // A quote is how `rootline sql` marks an answer to which it has added an apostrophe.
                             header.writer = Writer::Unknown;
                         }
                         let is_as_exported = header.links != Links::Keys && line.starts_with(b"\"depth\",");
