@@ -200,6 +200,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Where the documents disagreed](disagreements.md)
 - [The stand-in store: layout on disk, threads and HTTP version](standin-store.md)
 - [The benchmark's trees and its checker](benchmark-design.md)
+- [Leads that nobody has followed up](leads.md)
 - [Seeds that failed after 0.10.0](seeds-after-0.10.0.md)
 
 ## Measurements

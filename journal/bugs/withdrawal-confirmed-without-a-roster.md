@@ -9,3 +9,5 @@
 **Cost.** No withdrawal is confirmed during an election, although it is written.
 
 **Test.** `late_changes::a_withdrawal_is_not_confirmed_until_the_roster_has_been_written`.
+
+**A changed script.** `retention/withdrawn_policy_returns_behind_a_suspended_node` cut its node off from the store at the lost write, and needed the withdrawal confirmed. That now gets 503. The script cuts the node off once the withdrawal is confirmed, and keeps its verdict. Nobody else has checked that change yet.

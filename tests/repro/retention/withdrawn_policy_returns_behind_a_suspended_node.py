@@ -25,13 +25,15 @@ do("retain", "t", "--after", acting_after(AFTER), "--drop", "--url", url)
 def confirm_and_lose(method, path, _):
     if not is_descriptor_write(method, path):
         return None
-    proxy.answer = lambda *_: None if CONTROL else s3_error(503, "ServiceUnavailable", "the primary is down")
+    proxy.answer = lambda *_: None
     return 200, b"", {"ETag": '"lost"', "Content-Length": "0"}
 
 
 proxy.answer = confirm_and_lose
 seen = "incarnation={incarnation}&revision={revision}".format(**must(url, "GET", "/v1/trees/t/incarnation"))
 must(c.url("query1"), "DELETE", f"/v1/trees/t/policy?{seen}")
+# No sooner, since a node that cannot read the roster confirms no withdrawal.
+proxy.answer = lambda *_: None if CONTROL else s3_error(503, "ServiceUnavailable", "the primary is down")
 began = time.monotonic()
 loss = watch_for_loss(url, len(ids), began + 3 * AFTER)
 print("the node that took the withdrawal", "runs" if c.alive("query1") else "has exited")

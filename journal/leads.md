@@ -1,0 +1,21 @@
+# Leads that nobody has followed up
+
+Models that tested the fixes after 0.10.0 left these. They come from reading, or were seen once. Delete a lead when it becomes a test, or is ruled out.
+
+| part | lead |
+|---|---|
+| log | Orphans three partitions deep, and the fence of a repair that adds lost epochs, were tried only in the simulation |
+| log | An empty Arrow record batch with a list offset that is not 0 got 400 |
+| log | A 429 may never make a client leave a former owner |
+| stories | One more request at each takeover made `no stream went to partition 0` fail 19 stories of fleets in their setup, and others miss their bounds by a few percent: `a_writer_that_waits_for_each_acknowledgement_is_not_paced`, `a_store_that_is_slow_for_all_keys_…`, `blocks_that_a_window_found_damaged_…` and `the_merge_of_one_large_cell_…`. The slow store's median was 5 to 8 s then, and is not traced |
+| pruning | Seeds 3750900025799 and 3250900046198 end or not by their timing. A slow store may fail a pruning with a final error, in `causes_to_keep` |
+| levels | The main job was not shown to make no more reads. In one pair of runs on a busy machine, `relay` made 20 to 65% more, and a new node took a round or two more |
+| levels | `relay` on a compact node of 96 MiB left 300 windows unmerged, and 18 million roots took one of 128 MiB to 200 MiB |
+| levels | A window that is cut short idles for 0.6 s. `merges_that_drop_nothing…` pins `part_bytes`, and so never covers cells in parts |
+| seeds | The checker's `tests_its_seal` stays set if `send_wrongly` fails |
+| agent | 256 idle workers, each with half a line of over 8 KiB, may stall all such lines. A damaged old file may make each `saved` seal every stream |
+| SQL | Faults during spread scans, and windows along paths in large trees, were not tried. The page showed `cast(1234567890.123456774144 as decimal(30,12))` rounded, and `[1.0,2.5]` as `["1.0",2.5]` beside a number of 16 digits |
+| gate | The reports of Swift, Zig, Julia and .NET, interleaved stacks, logs over 256 KiB, and limited tokens were not tried. A baseline of seven crashes gave one false `new` cause |
+| imports | An import may exit with 0 after a failover has taken nodes that it had counted as present. A Python writer resolves an ambiguous key to its own node |
+| operator | The move of a striped cluster, the changes to `recover`, `--quick`, and a renewal of the card that races a punch were not tried. systemd's `KillMode` may end SQL's children during a drain |
+| upgrades | Nine scripts of old marks need builds of 0.8.0 and 0.9.0, and have not run on the new signatures |
