@@ -40,11 +40,6 @@ impl<S> Changes<S> {
         self.0.last().map(|&(revision, _)| Revision(revision)).unwrap_or_default()
     }
 
-    /// The one that the last change has replaced.
-    pub fn previous_revision(&self) -> Revision {
-        self.0.iter().rev().nth(1).map(|&(revision, _)| Revision(revision)).unwrap_or_default()
-    }
-
     pub fn has(&self, change: Change) -> bool {
         self.since(change.makes).is_some()
     }

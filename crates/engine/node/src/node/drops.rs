@@ -4,7 +4,7 @@
 //! that is not enough, it punches the card. Any node that then sees the card carries the drop on, and writes it once it can.
 
 use rootline_macros::boxed;
-use rootline_protocol::identity::{Incarnation, Seen};
+use rootline_protocol::identity::{Incarnation, Revision, Seen};
 use rootline_protocol::{Code, Error, Result, copies_tree, validate_tree_name};
 use tokio::time::sleep;
 
@@ -16,6 +16,27 @@ use crate::format::descriptor::{Descriptor, State};
 use crate::format::names;
 use crate::jobs::full_store;
 use crate::store::is_full;
+
+/// The revision that a call's own change has replaced, if it has made one.
+#[derive(Default)]
+pub(super) struct Replaced(parking_lot::Mutex<Option<Revision>>);
+
+impl Replaced {
+    /// The same `change`, which notes it.
+    pub fn by(
+        &self,
+        change: impl Fn(&mut Descriptor) -> Result<()>,
+    ) -> impl Fn(&mut Descriptor) -> Result<()> {
+        move |descriptor| {
+            let before = descriptor.life.changes.revision();
+            change(descriptor)?;
+            if descriptor.life.changes.revision() != before {
+                *self.0.lock() = Some(before);
+            }
+            Ok(())
+        }
+    }
+}
 
 impl Node {
     /// Drops its records of copies too. A tree of another incarnation than the one `seen` is left alone, and counts as unknown.
@@ -77,11 +98,12 @@ impl Node {
         catalog.read(tree, &Trace::default()).await.map(drop)
     }
 
-    /// After a change of the tree. If that has come too late for a drop on the card, it must not void that drop.
-    pub(super) async fn yield_to_punched_drop(&self, tree: &Tree) -> Result<()> {
-        let (card, life) = (self.0.storage.store.read_card().await?, tree.life());
-        let revisions = [life.changes.previous_revision(), life.changes.revision()];
-        if revisions.into_iter().any(|revision| card.has(&Pattern::new(tree.id, revision))) {
+    /// After a change of the tree. If that has come too late for a drop on the card, it must not void that drop. A pattern
+    /// that an earlier call has voided stays void.
+    pub(super) async fn yield_to_punched_drop(&self, tree: &Tree, replaced: &Replaced) -> Result<()> {
+        let card = self.0.storage.store.read_card().await?;
+        let revisions = [*replaced.0.lock(), Some(tree.life().changes.revision())];
+        if revisions.into_iter().flatten().any(|revision| card.has(&Pattern::new(tree.id, revision))) {
             self.drop_tree(&tree.name, Some(Incarnation(tree.id).into())).await?;
             return Err(unknown_tree(&tree.name));
         }

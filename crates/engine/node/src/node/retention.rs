@@ -15,6 +15,7 @@ use serde::Serialize;
 use tokio::time::sleep;
 
 use super::Node;
+use super::drops::Replaced;
 use crate::base::{Settings, Trace};
 use crate::catalog::{Freshness, Tree, unknown_tree};
 use crate::format::changes::Change;
@@ -36,8 +37,9 @@ impl Node {
             Ok(())
         };
         let close = |tree: Arc<Tree>| async move {
-            tree.change_despite_races(begin).await?;
-            self.yield_to_punched_drop(&tree).await?;
+            let replaced = Replaced::default();
+            tree.change_despite_races(&replaced.by(begin)).await?;
+            self.yield_to_punched_drop(&tree, &replaced).await?;
             tree.finish_close().await?;
             (0..tree.partition_count()).for_each(|number| self.0.outbox.nudge(&tree, Some(number)));
             Ok(())
@@ -77,8 +79,9 @@ impl Node {
             if !life.changes.has(change) && life.pruned.last().is_none_or(|last| last.keep != *keep) {
                 refuse_unknown_kinds(&self.0.queries, &tree, keep).await?;
             }
-            tree.change(ask).await?;
-            self.yield_to_punched_drop(&tree).await
+            let replaced = Replaced::default();
+            tree.change(replaced.by(ask)).await?;
+            self.yield_to_punched_drop(&tree, &replaced).await
         };
         self.change_tree(tree, seen, begin).await?;
         Ok(prune_status(keep, request.dry_run, None))
@@ -172,8 +175,9 @@ impl Node {
             Ok(())
         };
         let change = |tree: Arc<Tree>| async move {
-            tree.change(set).await?;
-            self.yield_to_punched_drop(&tree).await?;
+            let replaced = Replaced::default();
+            tree.change(replaced.by(set)).await?;
+            self.yield_to_punched_drop(&tree, &replaced).await?;
             let mut renewed = Ok(());
             // A store that loses this write brings that policy back.
             if may_replace_one.load(SeqCst) {
