@@ -233,7 +233,7 @@ def test_a_drop_whose_reply_is_lost_succeeds(tree: Tree, proxy: Proxy) -> None:
 
     proxy.rule = lose_the_first_drop
     Client(proxy.url).drop_tree(tree.name)
-    assert [answer.status for answer in answers] == [200, 200, 404]
+    assert [answer.status for answer in answers] == [200, 200, 200]
     with pytest.raises(rootline.UnknownTree):
         Client(proxy.url).drop_tree(tree.name)
 

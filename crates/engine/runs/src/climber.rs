@@ -16,8 +16,8 @@ use crate::cells::format::{Address, CopyFrames, File, Fragment, Page, RouteFence
 use crate::cells::label::Cell;
 use crate::format::cell_runs::RunsManifest;
 use crate::format::spine::TrunkPage;
-use crate::held::{Hold, NoRoom};
 use crate::place::SKEW_SECONDS;
+use crate::read::held::{Hold, NoRoom};
 use crate::read::{Opened, StoredPage, Wanted, requests};
 use crate::skiptree::Link;
 

@@ -8,14 +8,12 @@
 //! | `labels` | a tree's rules, and the labels of a stored block |
 //! | `place` | the cell and the time of a node, by its block |
 //! | `span` | a copy as a query holds it, which is the same for the spans of earlier formats |
-//! | `read` | reads and caches indexes, routes and pages |
-//! | `held` | counts the parts that queries hold |
+//! | `read` | reads and caches indexes, routes and pages, and counts those that queries hold |
 //! | `climber` | finds one path's nodes in the runs |
 //! | `spine` | builds and finds the rows that list a path's cells |
 //! | `write` | the jobs that make runs, and who does which |
 
 pub mod climber;
-pub mod held;
 pub mod labels;
 pub mod place;
 pub mod read;

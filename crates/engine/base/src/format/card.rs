@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use itertools::Itertools;
 use object_store::path::Path;
 use rootline_protocol::identity::Revision;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::descriptor::{Descriptor, State};
 use super::names::CARD;
@@ -26,8 +26,9 @@ pub struct Pattern(BTreeSet<u8>);
 
 impl Pattern {
     pub fn new(incarnation: u64, revision: Revision) -> Pattern {
-        let subject = [incarnation, revision.0].map(u64::to_le_bytes).concat();
-        let picks = (0..).map(|seed| xxh3_64_with_seed(&subject, seed) as u8);
+        // The count is no seed of the hash, which would only shift so short an input, and make patterns overlap.
+        let picks = (0..)
+            .map(|count| xxh3_64(&[incarnation, revision.0, count].map(u64::to_le_bytes).concat()) as u8);
         Pattern(picks.unique().take(HOLES_OF_A_DROP).collect())
     }
 

@@ -274,7 +274,7 @@ mod tests {
     }
 
     #[test]
-    fn the_bytes_of_formats_8_to_11_stay_readable() {
+    fn the_bytes_of_formats_8_to_12_stay_readable() {
         let keep = KeptKinds([("a".to_owned(), 9)].into());
         let sizes = Sizes { nodes_before: 11, nodes_kept: 12, bytes_before: 13, bytes_kept: 14 };
         let steps: [(Step, &[u8]); 5] = [
@@ -331,6 +331,10 @@ mod tests {
 
             (descriptor.series, descriptor.never_had_spans) = (20, true);
             let parts = [b"RLTR\x0b\0", &parts[1..].concat()[..], &[20, 1]];
+            assert_eq!(Descriptor::decode(&frame(parts.concat())).as_ref(), Some(&descriptor));
+
+            descriptor.never_had_names = true;
+            let parts = [b"RLTR\x0c\0", parts[1], &[20, 3]];
             assert_eq!(unframe(&descriptor.encode()).unwrap(), parts.concat());
             assert_eq!(Descriptor::decode(&descriptor.encode()), Some(descriptor));
         }

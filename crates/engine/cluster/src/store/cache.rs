@@ -23,8 +23,9 @@ use crate::format::span_row::SpanRow;
 use crate::format::spine::SpineRow;
 use crate::format::table::Row as _;
 
-/// What the cache spends on an entry besides its value.
-const ENTRY_BYTES: usize = 160;
+/// What the cache spends on an entry besides its value. An entry takes 112 bytes of a table that is up to twice as long as it
+/// must be, and its value has a header or two.
+const ENTRY_BYTES: usize = 256;
 /// The rest is for new values, which must last until the query that has prefetched them comes to use them.
 const HOT_SHARE: f64 = 0.9;
 const SHARDS: usize = 8;

@@ -7,7 +7,7 @@ use rootline_protocol::{Code, Result};
 
 use super::piece::Piece;
 use crate::admission::Admission;
-use crate::runs::held::Hold;
+use crate::runs::read::held::Hold;
 
 /// What a depth takes at worst, which is when each node is in another block.
 const DEPTH_BYTES: usize = 2 * size_of::<Piece>();

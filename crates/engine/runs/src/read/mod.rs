@@ -1,6 +1,8 @@
 //! Reads the parts of sorted files for queries. Each is cached under its address, and read and decoded once for all who
 //! want it at that time. A request waits until there is room for its bytes.
 
+pub mod held;
+
 use std::hash::Hash;
 use std::sync::Arc;
 
@@ -11,6 +13,7 @@ use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::{Keys, Payloads, Result};
 
+use self::held::{HeldParts, Hold};
 use crate::admission::Queue;
 use crate::base::fault::{Fault, Outcome};
 use crate::base::wire::detached;
@@ -22,7 +25,6 @@ use crate::format::file::Extent;
 use crate::format::names::Folder;
 use crate::format::span::KeyFrames;
 use crate::format::span_row::{Place, SpanCopy};
-use crate::held::{HeldParts, Hold};
 use crate::span::{Frame, FrameName, Span, usable};
 use crate::store::{self, Cache, Cached, Fetched, JOB_GAP_BYTES};
 

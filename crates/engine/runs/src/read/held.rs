@@ -12,8 +12,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
+use super::Opened;
 use crate::cells::format::Address;
-use crate::read::Opened;
 use crate::store::Cached;
 
 const SHARDS: usize = 16;
