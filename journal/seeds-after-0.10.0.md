@@ -9,6 +9,7 @@ A seed replays only on its own commit: `sweep --trace SEED`.
 | 3001700102332 | aa65aa52 | A path takes over 90 s, after the faults have stopped. The node has no cache, blocks have two nodes, and the store takes 150 ms. It is still reading data files at the end, and the store has not gone back yet | Open, as slow stores with tiny files are. No answer is wrong |
 | 1001700100780 | aa65aa52 | A batch of large events is refused as `overloaded` for 95 s, while others pass. The link has 20 kB/s | Open, as `a_small_node_on_a_very_slow_link_takes_each_batch_in_time` |
 | 3750900025799 | a build that was not committed | A pruning does not end within the client's patience. One more request at each takeover brought it back | Not traced. It passes by its timing |
+| 3250900046198 | 8ed7ee98 | A pruning does not end within the client's patience | [Fixed](bugs/pruning-rereads-paths-for-each-bug.md) |
 
 ## A stale rebuild takes a lost manifest's place
 

@@ -165,7 +165,7 @@ impl Triage {
         Ok(())
     }
 
-    /// Each attempt gets the time of one query. The first bug finds the controls, which the others then share side by side.
+    /// Each attempt gets the time of one query. The first bug finds the controls, and the others share its lookups side by side.
     /// One that fails in company is tried again alone.
     async fn causes_to_keep(
         self: &Arc<Self>,
@@ -190,7 +190,13 @@ impl Triage {
             for (&signature, attempt) in bugs.iter().zip(attempts) {
                 let causes = match attempt {
                     Ok(causes) => causes,
-                    Err(_) => persist(tree, || ask(signature)).await?,
+                    Err(_) => {
+                        let alone = || {
+                            shared.forget_paths();
+                            ask(signature)
+                        };
+                        persist(tree, alone).await?
+                    }
                 };
                 replies.push(serde_json::to_string(&causes).expect("a reply is plain data"));
             }

@@ -17,6 +17,7 @@ use std::sync::Arc;
 
 use futures::future::{try_join, try_join_all};
 use itertools::Itertools;
+use parking_lot::Mutex;
 use rootline_macros::boxed;
 use rootline_protocol::{Cause, CauseEvent, Causes, CausesQuery, NodeId, Result, Signature, Trend};
 use tokio::sync::OnceCell;
@@ -39,6 +40,15 @@ pub struct Shared {
     samples: OnceCell<Arc<Samples>>,
     /// The histories of the sampled nodes, and of the ends of runs.
     controls: OnceCell<(Vec<History>, Vec<History>)>,
+    /// With all that it has looked up, since the bugs' paths share their ancestors.
+    histories: Mutex<Arc<OnceCell<Histories>>>,
+}
+
+impl Shared {
+    /// Frees the memory that earlier bugs have taken.
+    pub fn forget_paths(&self) {
+        *self.histories.lock() = Arc::default();
+    }
 }
 
 impl Triage {
@@ -87,7 +97,9 @@ impl Triage {
         }
         let samples =
             shared.samples.get_or_try_init(|| self.samples(&tree, found, grouping, &query.of)).await?;
-        let histories = Histories::new(self, &tree, &query.of, &grouping.rules).await?;
+        let (known, begin) =
+            (shared.histories.lock().clone(), || Histories::new(self, &tree, &query.of, &grouping.rules));
+        let histories = known.get_or_try_init(begin).await?.clone();
         let (group, crashes) = (found.summary.groups.get(&signature), samples.crashes(signature));
         let mut reply = Causes {
             text: group.map(|group| group.text.clone()),
