@@ -238,6 +238,13 @@ def test_a_drop_whose_reply_is_lost_succeeds(tree: Tree, proxy: Proxy) -> None:
         Client(proxy.url).drop_tree(tree.name)
 
 
+def test_a_drop_succeeds_if_its_repeat_finds_no_tree(tree: Tree, proxy: Proxy) -> None:
+    answers = [None, refusal(404, "unknown_tree")]
+    proxy.rule = lambda call: answers.pop(0) if "revision=" in call.target else call.forward()
+    Client(proxy.url).drop_tree(tree.name)
+    assert not answers
+
+
 def test_a_drop_that_has_met_a_full_store_still_yields_to_a_later_change(tree: Tree, proxy: Proxy) -> None:
     full = Answer(503, {}, b'{"error": {"code": "unavailable", "message": "the object store is full"}}')
     refusals = [full, refusal(500, "corrupt")]

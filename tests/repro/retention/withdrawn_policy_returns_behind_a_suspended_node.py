@@ -34,6 +34,7 @@ seen = "incarnation={incarnation}&revision={revision}".format(**must(url, "GET",
 must(c.url("query1"), "DELETE", f"/v1/trees/t/policy?{seen}")
 # No sooner, since a node that cannot read the roster confirms no withdrawal.
 proxy.answer = lambda *_: None if CONTROL else s3_error(503, "ServiceUnavailable", "the primary is down")
+assert CONTROL or c.alive("query1"), "the node noticed the loss before it was cut off"
 began = time.monotonic()
 loss = watch_for_loss(url, len(ids), began + 3 * AFTER)
 print("the node that took the withdrawal", "runs" if c.alive("query1") else "has exited")

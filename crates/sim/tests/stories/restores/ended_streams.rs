@@ -380,9 +380,19 @@ fn nor_does_the_heir_of_an_owner_that_has_noticed_a_short_rollback() {
     });
 }
 
-/// The one node that can tell is paused until the stream has a new owner. It has seen only another tree's lost descriptor.
 #[test]
 fn nor_does_a_job_that_opens_its_name_after_a_late_note() {
+    a_late_note_ends_the_stream(true);
+}
+
+#[test]
+#[should_panic(expected = "the node has not noticed")]
+fn an_idle_node_notices_that_its_last_change_of_a_tree_is_lost() {
+    a_late_note_ends_the_stream(false);
+}
+
+/// The one node that can tell is paused until the stream has a new owner. It has seen only another tree's lost descriptor.
+fn a_late_note_ends_the_stream(is_asked: bool) {
     story(|world| async move {
         let (cluster, tree) = scene_with(&world, [1, 2, 0], Settings::for_memory(256 << 20)).await;
         Tree::create(&cluster, "other", 1).await;
@@ -393,7 +403,9 @@ fn nor_does_a_job_that_opens_its_name_after_a_late_note() {
         let close = |node: Node| async move { node.close_tree("other", None).await };
         cluster.call("query-1", close).await.unwrap();
         let describe = || cluster.call("query-1", |node| async move { node.describe_tree("other").await });
-        describe().await.unwrap();
+        if is_asked {
+            describe().await.unwrap();
+        }
         cluster.pause("query-1");
         ["ingest-0", "query-0"].iter().for_each(|node| cluster.kill(node));
         copy.restore_unwitnessed(&tree);
@@ -404,9 +416,11 @@ fn nor_does_a_job_that_opens_its_name_after_a_late_note() {
 
         cluster.resume("query-1");
         wait(8.0).await;
-        describe().await.expect_err("the descriptor has gone back");
-        wait(2.0).await;
-        assert!(cluster.has_stopped("query-1"));
+        if is_asked {
+            describe().await.expect_err("the descriptor has gone back");
+            wait(2.0).await;
+        }
+        assert!(cluster.has_stopped("query-1"), "the node has not noticed");
         assert_eq!(open_named(&cluster, "main").await, named);
         assert_eq!(append(&cluster, "main", named + 1).await.unwrap_err().code, Code::Conflict);
     });
