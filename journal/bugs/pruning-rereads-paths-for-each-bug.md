@@ -6,6 +6,8 @@ A pruning keeps the causes of every bug. Each bug had its own `Histories`, so ea
 
 Now the bugs share one `Histories`. If a bug fails in company, it is tried alone with an empty one, so what the others hold cannot refuse it.
 
+The first version kept the shared lookups after a failed attempt. The next attempt then waited for the memory that they held, for ever. `a_pruning_that_has_no_memory_for_the_causes_removes_nothing` showed it.
+
 | seed | before | `BUGS_AT_ONCE` 16 | `BUGS_AT_ONCE` 32 | shared |
 |---|---|---|---|---|
 | 3250900046198 | over 270 s | 266 s | 254 s | 46 s |

@@ -177,7 +177,9 @@ impl Triage {
         let ask = |signature| async move {
             let causes = self.find_causes(tree.clone(), None, signature, query, shared);
             let too_slow = |_| Code::TooLarge.error("that takes too long; ask a node with more cores");
-            timeout(tree.storage.settings.query_deadline, causes).await.map_err(too_slow)?
+            let causes = timeout(tree.storage.settings.query_deadline, causes).await.map_err(too_slow);
+            // The next attempt may wait for the very memory that this one has taken.
+            causes.and_then(|causes| causes).inspect_err(|_| shared.forget_paths())
         };
         let (first, others) = bugs.split_at(bugs.len().min(1));
         let turns = &Semaphore::new(BUGS_AT_ONCE);
@@ -191,11 +193,8 @@ impl Triage {
                 let causes = match attempt {
                     Ok(causes) => causes,
                     Err(_) => {
-                        let alone = || {
-                            shared.forget_paths();
-                            ask(signature)
-                        };
-                        persist(tree, alone).await?
+                        shared.forget_paths();
+                        persist(tree, || ask(signature)).await?
                     }
                 };
                 replies.push(serde_json::to_string(&causes).expect("a reply is plain data"));
