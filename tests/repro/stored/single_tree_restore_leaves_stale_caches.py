@@ -33,7 +33,10 @@ add("in the copy")
 copy = {key: call(store, "GET", "/rootline/" + key)[1] for key in objects(store, "trees/")}
 lost = add("lost")
 assert ask(lost)[0] == 200
+slots = set(objects(store, "log-"))
 time.sleep(140)
+# While one copy of its slot is left, the node is not lost, and `recover` rightly brings it back.
+assert wait_for(lambda: not slots & objects(store, "log-").keys(), 120), "the log was not collected"
 
 restarted = ["ingest0", "compact0"] + ["query0"] * ("--control" in sys.argv)
 [c.stop(name, signal.SIGTERM) for name in restarted]
