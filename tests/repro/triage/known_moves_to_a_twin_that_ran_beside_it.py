@@ -6,8 +6,6 @@ Cause: `moved_heirs` in crates/engine/query/src/triage/moves.rs looks only at th
 Right: the bug has no status. In the control it is on line 450.
 """
 
-# Open: `known` goes to a twin nearby on a night without the marked bug, although the baseline has both
-
 import rig
 from rig_triage import CONTROL, Site, asan
 
