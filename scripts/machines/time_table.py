@@ -20,7 +20,7 @@ from records import Machine, Span, Work, read_roles, short
 Roles = dict[str, list[Machine]]
 
 FIGURES = re.compile(
-    r"^(tree|appends|catching_up|queries|query_(mean|rounds|reads|slowest_percent)|(ack|query\w*)_ms)$"
+    r"^(tree|appends|catching_up|queries|query_(mean|rounds|reads|slowest_percent)|(ack|query)\w*_ms)$"
     r"|^(merge|pack)_lag_s$"
 )
 # A machine has finished a load once its role's counter has all but stopped.

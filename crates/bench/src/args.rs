@@ -12,6 +12,11 @@ use crate::phases::{Phase, SurgeIn};
 use crate::traffic::{ClientCache, UNEVEN_SPEEDS};
 use crate::tree::{LARGE_DUMP, Shape, Spec};
 
+/// One of `--large-nodes` takes as much room as so many others.
+const LARGE_NODE_WEIGHT: u64 = 150;
+/// A phase that does not keep to `--rate` is taken to append so many times as much.
+const UNPACED_WEIGHT: u64 = 10;
+
 const TREE: &str = "Tree";
 const TRAFFIC: &str = "Traffic";
 const LOCAL: &str = "Local cluster";
@@ -132,7 +137,7 @@ pub struct Args {
     #[arg(long, default_value_t = 600, help_heading = TRAFFIC)]
     pub(crate) settle: u32,
 
-    /// Keep the cluster's data here; a tree that is loaded already is used again [default: a temporary folder]
+    /// Keep the cluster's data here; a tree that is loaded already is used again [default: a temporary folder, in memory if the run fits]
     #[arg(long, conflicts_with = "url", help_heading = LOCAL)]
     pub(crate) dir: Option<PathBuf>,
     /// Ingest nodes
@@ -207,6 +212,16 @@ impl Shard {
 }
 
 impl Args {
+    /// About how many nodes the load and all phases append.
+    pub(crate) fn most_nodes(&self) -> u64 {
+        let seconds = u64::from(self.warmup) + u64::from(self.seconds);
+        let is_unpaced = |phase: &Phase| matches!(phase, Phase::IngestMax | Phase::Surge);
+        let phases = self.phases.iter().map(|phase| if is_unpaced(phase) { UNPACED_WEIGHT } else { 1 });
+        let live = self.rate().saturating_mul(seconds).saturating_mul(phases.sum());
+        let nodes = self.spec(None).nodes.saturating_add(live);
+        nodes.saturating_mul(if self.large_nodes { LARGE_NODE_WEIGHT } else { 1 })
+    }
+
     pub(crate) fn tree_name(&self) -> String {
         self.tree.clone().unwrap_or_else(|| format!("bench-{}", self.shape))
     }

@@ -9,6 +9,7 @@ mod check;
 mod link;
 mod phases;
 mod report;
+mod scratch;
 mod target;
 mod traffic;
 pub mod tree;

@@ -14,10 +14,10 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::sync::{Mutex, MutexGuard};
 
-use crate::Args;
 use crate::args::Shard;
 use crate::board::Board;
 use crate::link::Link;
+use crate::{Args, scratch};
 
 /// A request that has no answer after this long, retries included, fails the run.
 const DEADLINE: Duration = Duration::from_secs(300);
@@ -185,7 +185,7 @@ impl Local {
     async fn start(args: &Args) -> Result<Local> {
         let (dir, scratch) = match &args.dir {
             Some(dir) => (dir.clone(), None),
-            None => TempDir::with_prefix("rootline-bench-").map(|dir| (dir.path().into(), Some(dir)))?,
+            None => scratch::folder_for(args.most_nodes()).map(|dir| (dir.path().into(), Some(dir)))?,
         };
         let program = args.program.clone().map_or_else(std::env::current_exe, Ok)?;
         let config = Config {
@@ -243,7 +243,7 @@ pub struct Stores {
     urls: Vec<String>,
 }
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 pub struct StoreStats {
     pub gets: f64,
     pub puts: f64,
@@ -252,6 +252,9 @@ pub struct StoreStats {
     pub throttled: f64,
     pub bytes_read: f64,
     pub bytes_written: f64,
+    /// The build that `--program` names may not count these.
+    #[serde(default)]
+    pub slow_disk_calls: f64,
     pub objects: f64,
     pub bytes_stored: f64,
 }

@@ -26,6 +26,8 @@ pub struct AppendTally {
     retries: f64,
     held_back: f64,
     latency_ms: Spread,
+    /// From when a batch was sent, and so without what its writer was behind.
+    reply_ms: Spread,
     after_fault_ms: Spread,
     writers: Vec<Writer>,
     pub(super) seconds: Seconds,
@@ -75,6 +77,7 @@ impl AppendTally {
             self.retries += f64::from(ack.retries);
             self.held_back += f64::from(ack.was_held);
             self.latency_ms.add(latency_ms);
+            self.reply_ms.add((ack.done_s - ack.sent_s) * 1e3);
         }
     }
 }
@@ -87,6 +90,7 @@ impl Merge for AppendTally {
         self.retries += other.retries;
         self.held_back += other.held_back;
         self.latency_ms.merge(other.latency_ms);
+        self.reply_ms.merge(other.reply_ms);
         self.after_fault_ms.merge(other.after_fault_ms);
         self.writers.extend(other.writers);
         self.seconds.merge(other.seconds);
@@ -102,6 +106,7 @@ impl PhaseReport {
             [("nodes_per_s", rate), ("retries", tally.retries), ("batches_held_back", tally.held_back)];
         self.row("appends", figures);
         self.percentiles("ack_ms", &tally.latency_ms);
+        self.percentiles("ack_since_sent_ms", &tally.reply_ms);
     }
 
     pub fn course_of_appends(&mut self, tally: &AppendTally) {
@@ -149,7 +154,15 @@ mod tests {
         for number in 0..400 {
             let (due_s, is_slow) = (f64::from(number) / 10.0, number % 30 == 0);
             let done_s = due_s + if is_slow { due_s / 10.0 } else { 0.1 };
-            let ack = Ack { writer: 0, due_s, done_s, nodes: 9, retries: number % 2, was_held: is_slow };
+            let ack = Ack {
+                writer: 0,
+                due_s,
+                sent_s: due_s,
+                done_s,
+                nodes: 9,
+                retries: number % 2,
+                was_held: is_slow,
+            };
             one.add(Ack { writer: is_slow.into(), ..ack });
             if is_slow { slow.add(ack) } else { quick.add(ack) }
         }
@@ -169,7 +182,15 @@ mod tests {
         let mut tally = AppendTally { trouble_s: 12.0, ..AppendTally::new(3, 10.0..20.0) };
         let times = [(0, 1.0, 2.0), (0, 9.0, 11.0), (0, 11.0, 15.0), (0, 19.0, 27.0), (1, 20.0, 21.0)];
         for (writer, due_s, done_s) in times.into_iter().chain([(2, 18.0, 19.0)]) {
-            tally.add(Ack { writer, due_s, done_s, nodes: 10, retries: 1, was_held: false });
+            tally.add(Ack {
+                writer,
+                due_s,
+                sent_s: done_s - 1.0,
+                done_s,
+                nodes: 10,
+                retries: 1,
+                was_held: false,
+            });
         }
         let mut report = PhaseReport::default();
         report.appends(&tally);
@@ -177,6 +198,7 @@ mod tests {
         let expected = serde_json::json!({
             "appends": {"nodes_per_s": 3.0, "retries": 4.0, "batches_held_back": 0.0},
             "ack_ms": {"p50": 2000.0, "p99": 8000.0, "max": 8000.0, "count": 4.0},
+            "ack_since_sent_ms": {"p50": 1000.0, "p99": 1000.0, "max": 1000.0, "count": 4.0},
             "appends_resume_s": {"p50": 7.0, "p99": 8.0, "max": 8.0, "count": 3.0},
             "ack_after_fault_ms": {"p50": 1000.0, "p99": 8000.0, "max": 8000.0, "count": 4.0},
         });

@@ -184,6 +184,12 @@ impl PhaseReport {
             [("gets", gets), ("puts", puts), ("lists", lists), ("deletes", added(|stats| stats.deletes))];
         let shares = [("gets_per_s", gets / seconds), ("throttled_percent", throttled)];
         self.row("store_requests", requests.into_iter().chain(shares));
+        let slow_calls = added(|stats| stats.slow_disk_calls);
+        if slow_calls > 0.0 {
+            self.notes.push(format!(
+                "the store was slow: {slow_calls} calls to its disk took over 250 ms, which these timings include"
+            ));
+        }
         let (read, written) = (added(|stats| stats.bytes_read), added(|stats| stats.bytes_written));
         let dollars = gets * GET_DOLLARS + (puts + lists) * PUT_DOLLARS;
         let use_ = [
@@ -252,6 +258,18 @@ impl Processes {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_phase_notes_only_its_own_slow_calls_to_the_disk() {
+        let notes = |before, after| {
+            let stats = |slow_disk_calls| [StoreStats { slow_disk_calls, ..StoreStats::default() }];
+            let mut report = PhaseReport::default();
+            report.store_use(&stats(before), &stats(after), 1.0, 1.0, None);
+            report.notes.concat()
+        };
+        assert_eq!(notes(3.0, 3.0), "");
+        assert!(notes(3.0, 5.0).starts_with("the store was slow: 2 calls"));
+    }
 
     #[test]
     fn a_backlog_has_drained_once_its_lag_stays_low() {

@@ -57,6 +57,7 @@ mod tests {
             tally.add(Ack {
                 writer: 0,
                 due_s,
+                sent_s: 0.0,
                 done_s: due_s + latency_s,
                 nodes,
                 retries: 0,

@@ -40,6 +40,7 @@ pub enum Pace {
 pub struct Ack {
     pub writer: usize,
     pub due_s: f64,
+    pub sent_s: f64,
     pub done_s: f64,
     pub nodes: u64,
     pub retries: u32,
@@ -144,6 +145,7 @@ impl Writers {
             Some(((due, first..end, ready), end))
         });
         let sent = ready.take_until(stop.cancelled()).boxed().map(|(due, numbers, ready)| async move {
+            let sent_s = start.elapsed().as_secs_f64();
             let mut retries = self.streams.send(&ready).await?;
             let (writer, done_s) = (self.crew.writers.start + stream, start.elapsed().as_secs_f64());
             let newest_first = ready.slice.sequences.rev().map(|sequence| self.node(stream, sequence));
@@ -154,7 +156,7 @@ impl Writers {
                 let due_s = (if was_gathered { scheduled(number) } else { due } - start).as_secs_f64();
                 let (nodes, retries) = (sequence(number + 1) - sequence(number), take(&mut retries));
                 let was_held = ready.was_held || was_gathered;
-                tally.lock().add(Ack { writer, due_s, done_s, nodes, retries, was_held });
+                tally.lock().add(Ack { writer, due_s, sent_s, done_s, nodes, retries, was_held });
             }
             Ok(())
         });

@@ -123,7 +123,8 @@ async fn land(state: Arc<State>, write: Write, fate: Fate) -> Result<Reply, S3Er
         None => wait_until(fate.due - fate.latency / 2).await,
     }
     fate.pause_at(HoldPoint::Request).await;
-    spawn_blocking(move || write.apply(&state, fate.ignore_conditions)).await.map_err(S3Error::internal)?
+    let apply = move || state.counters.timing_disk(|| write.apply(&state, fate.ignore_conditions));
+    spawn_blocking(apply).await.map_err(S3Error::internal)?
 }
 
 /// Runs blocking work off the async threads.
@@ -132,5 +133,5 @@ async fn on_disk<T: Send + 'static>(
     work: impl FnOnce(&Disk) -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
     let state = state.clone();
-    spawn_blocking(move || work(&state.disk)).await?
+    spawn_blocking(move || state.counters.timing_disk(|| work(&state.disk))).await?
 }

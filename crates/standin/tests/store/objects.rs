@@ -96,7 +96,8 @@ async fn deleting_and_replacing_free_the_files_and_the_totals_add_up() {
     assert_eq!(files(dir.path()).len(), 1);
 
     let stats: Stats = serde_json::from_str(&send(rig.request(Method::GET, "/_stats")).await.1).unwrap();
-    let requests = Stats { gets: 2, puts: 5, lists: 1, deletes: 5, ..Stats::default() };
+    let slow_disk_calls = stats.slow_disk_calls;
+    let requests = Stats { gets: 2, puts: 5, lists: 1, deletes: 5, slow_disk_calls, ..Stats::default() };
     assert_eq!(stats, Stats { bytes_read: 2, bytes_written: 25, objects: 1, bytes_stored: 5, ..requests });
 }
 
