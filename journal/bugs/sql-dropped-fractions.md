@@ -27,7 +27,7 @@ About 1,100 drawn and 49 written queries on two trees of 24,000 nodes had no wro
 
 ## Still open
 
-Each has a test in `dialect.rs` whose name begins with `open_`.
+Each had a test in `dialect.rs` whose name begins with `open_`. All but the last two errors were [fixed later](sql-rounded-numbers-beside-floats.md).
 
 - `0 / 0.0` is a NaN whose sign depends on the processor. On x86 it is less than every number, while `'nan'::double` is greater. DuckDB and PostgreSQL fail such a division, so there was no judge, and 0.10.0's answer stays.
 - A float that is compared with a decimal is cut to 15 places.

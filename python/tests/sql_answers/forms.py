@@ -8,6 +8,7 @@ spelled in one way for Rootline, and in the other for DuckDB.
 | `i` | small whole numbers |
 | `u` | ids, which pass 2^53 |
 | `f` | floats that are multiples of 1/4, so that their sums are exact |
+| `n` | floats that are mostly infinite or NaN |
 | `d` | decimals with two places |
 | `s` | text |
 | `b` | booleans |
@@ -75,6 +76,10 @@ VALUES = {
         abs({f})   ({f} * {N})   {i}::real::double   {i}::float::double   floor({f})   round({f}, 2)
         «nanvl({f}, 0.0)¦{=f}»   «({s}->>'ms')::double precision¦member({=s}, 'ms')::double»
     """),
+    "n": forms("""
+        «({f} / 0.0)¦({=f} * 'inf'::double)»   ({f} * 'inf'::double)   (- {n})   ({n} + {n})   ({n} - {n})   ({n} * 0)
+        «acos(abs({f}) + 2)¦({=f} * 'nan'::double)»   {n}::real::double   coalesce({n}, {f})
+    """),
     "d": forms("""
         ({i} % 1000)::decimal(12, 2)   ({i} % 1000 + 1234567.89)::decimal(12, 2)   {f}::numeric(12, 2)
         ({d} + {d})::decimal(12, 2)   ({d} - {i})::decimal(12, 2)   try_cast({i} AS decimal(3, 2))::decimal(12, 2)
@@ -111,6 +116,13 @@ VALUES = {
         starts_with({s}, {W})   ends_with({s}, {W})   contains({s}, {W})   ({s} = {K})   ({s} IN ({K}, {K}))
         ({b} IS TRUE)   ({b} IS NOT TRUE)   ({b} IS FALSE)   ({b} IS NOT FALSE)   ({b} IS UNKNOWN)
         ({b} IS NOT UNKNOWN)   isnan({f})   «iszero({f})¦({=f} = 0)»   ({i} {C} {f})   ({i} {C} 1.5)   ({i} {C} {d})
+        ({n} {C} {n})   ({n} {C} {f})   ({n} {C} {i})   ({n} IN ({n}, {f}))   (greatest({n}, {f}) {C} {n})
+        (least({n}, {n}) {C} {f})   (array_sort([coalesce({n}, 0), 1, coalesce({n}, 0)])[1] {C} {f})   ({f} BETWEEN {n} AND {n})
+        ({d}«¦::double» {C} {d}::double + 1e-20)   ({d}«¦::double» {C} {f} / 3)   ({d}«¦::double» {C} {n})
+        (greatest({d}«¦::double», 1e-20) > 0)   (CASE WHEN {b} THEN {d}«¦::double» ELSE {f} / 3 END = {=f} / 3)
+        («array_max¦list_max»([{d}«¦::double», 1e-20]) > 0)   (nullif({d}«¦::double», 1e-20) IS NULL)
+        ({u} {C} ({=u}::double)«¦::hugeint»)   ({i} + 9007199254740992 {C} (({i} + 9007199254740992)::double)«¦::hugeint»)
+        ({u} IN (({=u}::double)«¦::hugeint», 1))   ({i} + 16777216 {C} (({i} + 16777216)::real)«¦::bigint»)
         ({d} {C} 1234570.89)   ({d} {C} {f})   ({u} {C} {U}«.0¦»)   ({u} = '{U}')   ({u} {C} {i})   ({u} > 0.5)
         (ifnull({u}, 0) = {U})   ({u} + 1 = {u})   (try_cast({i} AS decimal(2, 1)) > 4::decimal(2, 1))
         «(({i}, {s}) = ({i}, {s}))¦({=i:2} = {=i} AND {=s:2} = {=s})»
@@ -216,6 +228,7 @@ BY_POSITION = {
 CONSTANTS = {
     "i": forms("0   1   1   2   2   3   5   10   (-1)   50"),
     "f": forms("0.5«¦::double»   2.0«¦::double»   (-1.25)«¦::double»   1e1"),
+    "n": forms("'nan'::double   '-nan'::double   'inf'::double   '-inf'::double"),
     "d": forms("1.5::decimal(12, 2)   '1234570.89'::decimal(12, 2)   2::decimal(12, 2)"),
     "s": forms(
         r"'log'   'fault'   'crash'   'pause'   ''   'o''k'   'ünï 漢'   'abc'   'k1'   'a%b'   'a\b'   '12'"

@@ -177,6 +177,8 @@ class Twins:
 def plain(value: Any) -> Any:
     if isinstance(value, list | tuple):
         return tuple(map(plain, value))
+    if isinstance(value, float) and math.isnan(value):
+        return "NaN"
     return int(value) if isinstance(value, Decimal) and value == int(value) else value
 
 

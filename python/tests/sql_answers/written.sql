@@ -164,3 +164,13 @@ SELECT «encode(body::bytea, 'hex')¦lower(hex(body))», «decode(encode(body::b
 SELECT TIMESTAMP '2020-01-01' + INTERVAL «-2¦'-2'» DAY, {'a': depth, 'B': key}['B'], «struct(depth AS d)¦{'d': depth}»['d'] FROM nodes
 SELECT kind, array_agg(id ORDER BY abs(depth - (SELECT max(depth) / 2 FROM nodes)), id), string_agg(key, ',' ORDER BY (SELECT 1), id) FROM events GROUP BY kind
 SELECT id FROM nodes WHERE depth IN ((SELECT max(depth) FROM nodes), 0) OR key NOT IN ((SELECT min(key) FROM nodes), (SELECT max(key) FROM nodes))
+
+-- NaN, and floats beside other numbers
+SELECT id, x > 1, rank() OVER (ORDER BY x), count(*) OVER (PARTITION BY x) FROM (SELECT id, CASE depth % 3 WHEN 0 THEN 0 * 'inf'::double WHEN 1 THEN -(depth * 0 * 'inf'::double) ELSE depth END AS x FROM nodes) ORDER BY x, id;
+SELECT count(DISTINCT x), min(x), isnan(max(x)), count(*) FILTER (WHERE x IN (SELECT 'nan'::double)) FROM (SELECT CASE depth % 3 WHEN 0 THEN 0 * 'inf'::double WHEN 1 THEN 'nan'::double ELSE depth END AS x FROM nodes)
+SELECT kind FROM events GROUP BY kind HAVING sum((depth % 2 - 0.5) * 'inf'::double) < 0
+SELECT count(*) FROM nodes a JOIN nodes b ON a.id = (b.id::double)«¦::hugeint»
+SELECT id FROM nodes n WHERE id > ALL (SELECT (id::double)«¦::hugeint» FROM nodes WHERE id = n.id)
+SELECT id FROM nodes n WHERE depth > (SELECT avg(depth) FROM nodes WHERE id <= n.id) OR depth IN (SELECT depth / 2.0 FROM nodes WHERE parent = n.id)
+SELECT depth FROM nodes EXCEPT ALL SELECT (depth / 2.0)«¦::double» FROM nodes
+SELECT x::double FROM (SELECT depth::decimal(5, 1) AS x FROM nodes UNION SELECT depth / 3::double FROM nodes)

@@ -1,11 +1,11 @@
-//! Values that are written out. A number that a float would round becomes a whole number or a decimal.
+//! Values that are written out. A number that a float would round becomes a decimal.
 
 use datafusion::arrow::compute::kernels::cast_utils::parse_decimal;
 use datafusion::arrow::datatypes::Decimal128Type;
 use datafusion::sql::sqlparser::ast::{DataType, ExactNumberInfo, Expr, UnaryOperator, Value};
 
 use super::Result;
-use super::syntax::{cast, number, refuse, text, written};
+use super::syntax::{cast, refuse, text};
 use crate::rewrite::EXACT_IN_A_FLOAT;
 
 const PLACES: u8 = 9;
@@ -35,14 +35,13 @@ pub fn make_exact(expr: &mut Expr) {
         Expr::Value(value) if let Value::Number(digits, _) = &value.value => digits.clone(),
         _ => return,
     };
-    if digits.parse::<f64>().is_ok_and(|float| float >= EXACT_IN_A_FLOAT)
+    if digits.parse::<u64>().is_err()
+        && digits.parse::<f64>().is_ok_and(|float| float >= EXACT_IN_A_FLOAT)
         && let Ok(scaled) = parse_decimal::<Decimal128Type>(&digits, 38, PLACES as i8)
     {
         let one = 10i128.pow(PLACES.into());
-        let decimal = DataType::Decimal(ExactNumberInfo::PrecisionAndScale(38, PLACES.into()));
-        *expr = match u64::try_from(scaled / one) {
-            Ok(whole) if scaled % one == 0 => number(whole),
-            _ => written(cast(text(digits), decimal), ""),
-        };
+        let is_whole = scaled % one == 0 && u64::try_from(scaled / one).is_ok();
+        let (length, places) = if is_whole { (20, 0) } else { (38, PLACES.into()) };
+        *expr = cast(text(digits), DataType::Decimal(ExactNumberInfo::PrecisionAndScale(length, places)));
     }
 }

@@ -12,6 +12,7 @@ use datafusion::logical_expr::binary::comparison_coercion;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, cast};
 
+use super::mixed::as_decimal;
 use super::rewrite_plan;
 use super::written::is_written;
 use crate::Error;
@@ -103,5 +104,7 @@ fn with_room_for(default: &Expr, own: DataType, schema: &DFSchema) -> Result<Opt
     let of = default.get_type(schema)?;
     let is_round = matches!(default.as_literal(), Some(ScalarValue::Float64(Some(it))) if it.fract() == 0.0);
     let may_be_cut = own.is_numeric() && (of.is_floating() || of.is_decimal()) && !is_round;
-    Ok(comparison_coercion(&own, &of).filter(|wider| may_be_cut && *wider != own))
+    let needs_floats = own.is_decimal() && of.is_floating() && as_decimal(default).is_none();
+    let wider = if needs_floats { Some(DataType::Float64) } else { comparison_coercion(&own, &of) };
+    Ok(wider.filter(|wider| may_be_cut && *wider != own))
 }

@@ -3,13 +3,17 @@
 //! [`analyze`] makes a plan mean what SQL says. The rules of [`session`] then make it fast. They are a short list, and
 //! the test against DuckDB has queries for each.
 
+mod casts;
 mod constants;
 mod fractions;
 mod frames;
 mod function;
 mod guards;
+mod mixed;
+mod nan;
 mod numbers;
 mod orders;
+mod places;
 mod sets;
 mod subqueries;
 mod written;
@@ -58,12 +62,14 @@ pub fn analyze(plan: LogicalPlan, bound: &mut Bound, options: &ConfigOptions) ->
     let plan = ResolveGroupingFunction::new().analyze(guards::group_once(plan)?, options)?;
     let plan = written::unwrap(plan)?;
     let decimals = fractions::Decimals::of(&plan)?;
-    let plan = coerce(numbers::sign_differences(coerce(fractions::make_room(plan, &decimals)?)?)?)?;
+    let plan = mixed::settle_types(fractions::make_room(plan, &decimals)?)?;
+    let plan = coerce(numbers::sign_differences(plan)?)?;
     let plan = window::replace_marked(plan, &bound.windows.calls)?;
     let plan = frames::add_without_subtracting(numbers::check_arithmetic(plan, &decimals)?)?;
     let plan = sets::count_copies(plan, &mut bound.names)?;
     let plan = coerce(subqueries::into_joins(coerce(plan)?, bound)?)?;
-    let plan = guards::sort_by_columns(zeros::merge_in_keys(numbers::check_casts(plan)?)?, &mut bound.names)?;
+    let plan = nan::make_one(casts::check(plan)?)?;
+    let plan = guards::sort_by_columns(zeros::merge_in_keys(plan)?, &mut bound.names)?;
     sets::remember_rows(plan)
 }
 

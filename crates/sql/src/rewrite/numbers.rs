@@ -1,4 +1,4 @@
-//! A whole number is exact, or the query fails. Left to itself, DataFusion wraps sums around, and rounds ids to floats.
+//! A whole number is exact, or the query fails. Left to itself, DataFusion wraps sums around.
 
 use std::sync::Arc;
 
@@ -7,15 +7,13 @@ use datafusion::arrow::compute::kernels::numeric;
 use datafusion::arrow::compute::{CastOptions, cast_with_options, try_binary};
 use datafusion::arrow::datatypes::{DataType, Decimal128Type};
 use datafusion::arrow::error::ArrowError;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::utils::merge_schema;
+use datafusion::common::tree_node::{Transformed, TransformedResult};
+use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::{
-    BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, Volatility, cast, lit,
+    BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, Volatility, cast, lit,
 };
 
 use super::fractions::Decimals;
-use super::written::is_written;
 use super::{columns, function, named_as, project, rewrite_node, rewrite_plan};
 use crate::Error;
 
@@ -42,24 +40,6 @@ pub fn check_arithmetic(plan: LogicalPlan, decimals: &Decimals) -> Result<Logica
     rewrite_plan(plan, |expr, schema| arithmetic(expr, schema, decimals))?
         .transform_up_with_subqueries(sums)
         .data()
-}
-
-/// Of the casts that DataFusion has added.
-pub fn check_casts(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let of_keys = |plan| match plan {
-        // Those of `EXCEPT` and `INTERSECT`.
-        LogicalPlan::Join(ref join) if !join.on.is_empty() => {
-            let schema = merge_schema(&plan.inputs());
-            plan.map_expressions(|key| without_rounding(key, true, &schema))
-        }
-        plan => Ok(Transformed::no(plan)),
-    };
-    rewrite_plan(plan, casts)?.transform_up_with_subqueries(of_keys).data()
-}
-
-/// An id, or what arithmetic makes of one.
-fn is_wide(of: &DataType) -> bool {
-    matches!(of, DataType::UInt64 | DataType::Decimal128(20.., 0))
 }
 
 fn arithmetic(expr: Expr, schema: &DFSchema, decimals: &Decimals) -> Result<Transformed<Expr>> {
@@ -162,79 +142,4 @@ fn sums(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     });
     let narrowed = named_as(narrowed, &before);
     project(plan, narrowed).map(Transformed::yes)
-}
-
-/// It looks at the casts right below `expr`, since their use decides.
-fn casts(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
-    let is_small = |side: &Expr| matches!(side.as_literal(), Some(ScalarValue::Float64(Some(it))) if it.abs() < EXACT_IN_A_FLOAT);
-    if let Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field }) = &mut expr
-        && value.get_type(schema)?.is_floating()
-    {
-        // It would count nanoseconds, where a whole number counts seconds.
-        if let DataType::Timestamp(..) = field.data_type() {
-            let message = "there is no cast of a float to a time. Use to_timestamp(seconds)";
-            return Err(Error::invalid(message, None).into());
-        }
-        // By its digits, since 0.1 as a float is 0.1000000000000000055.
-        if field.data_type().is_decimal() {
-            **value = cast(std::mem::take(&mut **value), DataType::Utf8);
-            return Ok(Transformed::yes(expr));
-        }
-    }
-    match expr {
-        _ if is_written(&expr) => Ok(Transformed::no(expr)),
-        // No id is rounded past such a number.
-        Expr::BinaryExpr(ref it)
-            if it.op.negate().is_some() && (is_small(&it.left) || is_small(&it.right)) =>
-        {
-            Ok(Transformed::no(expr))
-        }
-        expr => {
-            use Operator::{Eq, IsDistinctFrom, IsNotDistinctFrom, NotEq};
-            let needs_all_digits = match &expr {
-                Expr::BinaryExpr(it) => matches!(it.op, Eq | NotEq | IsDistinctFrom | IsNotDistinctFrom),
-                Expr::Case(it) if let Some(value) = &it.expr => {
-                    value.get_type(schema)?.is_floating()
-                        && !it.when_then_expr.iter().all(|(it, _)| is_small(it))
-                }
-                Expr::InList(it) => !it.list.iter().all(is_small),
-                Expr::ScalarFunction(call) if call.name() == "nullif" => !call.args.iter().any(is_small),
-                Expr::ScalarFunction(call) => ["ceil", "floor", "trunc"].contains(&call.name()),
-                _ => false,
-            };
-            expr.map_children(|part| without_rounding(part, needs_all_digits, schema))
-        }
-    }
-}
-
-/// Makes a cast of an id to a float fail where it would round. `time / 1e9` must work, so a `bigint` is checked only
-/// if all its digits are needed.
-fn without_rounding(expr: Expr, needs_all_digits: bool, schema: &DFSchema) -> Result<Transformed<Expr>> {
-    let is_checked = |of: DataType| is_wide(&of) || needs_all_digits && of == DataType::Int64;
-    let (value, of) = match expr {
-        Expr::Cast(Cast { expr, field })
-            if field.data_type().is_floating() && is_checked(expr.get_type(schema)?) =>
-        {
-            (*expr, field.data_type().clone())
-        }
-        expr => return Ok(Transformed::no(expr)),
-    };
-    let round: fn(i128) -> i128 =
-        if of == DataType::Float64 { |it| it as f64 as i128 } else { |it| it as f32 as i128 };
-    Ok(Transformed::yes(function::call(
-        "float",
-        of.clone(),
-        Volatility::Immutable,
-        vec![value],
-        move |args| {
-            let values = exactly(&args[0], &WIDEST)?;
-            let mut values = values.as_primitive::<Decimal128Type>().iter().flatten();
-            if let Some(value) = values.find(|&value| round(value) != value) {
-                let message =
-                    format!("{value} would be rounded to a float. Use whole numbers, or cast it to double");
-                return Err(Error::invalid(message, None).into());
-            }
-            exactly(&args[0], &of)
-        },
-    )))
 }

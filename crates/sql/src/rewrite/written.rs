@@ -7,9 +7,10 @@ use datafusion::common::Result;
 use datafusion::common::tree_node::Transformed;
 use datafusion::logical_expr::{
     Cast, ColumnarValue, Expr, LogicalPlan, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
-    Signature, TryCast, Volatility,
+    Signature, TryCast, Volatility, lit,
 };
 
+use super::mixed::item_of;
 use crate::names::hidden;
 
 /// Its name.
@@ -21,7 +22,7 @@ pub fn function() -> Arc<ScalarUDF> {
 
 /// Leaves it only around casts to floats and decimals, which must be told from those that DataFusion adds.
 pub fn unwrap(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let has_fraction = |of: &DataType| of.is_floating() || of.is_decimal();
+    let has_fraction = |of: &DataType| item_of(of).is_floating() || item_of(of).is_decimal();
     super::rewrite_plan(plan, |expr, _| match expr {
         Expr::ScalarFunction(mut call) if call.name() == WRITTEN => match &call.args[0] {
             Expr::Cast(Cast { field, .. }) | Expr::TryCast(TryCast { field, .. })
@@ -33,6 +34,11 @@ pub fn unwrap(plan: LogicalPlan) -> Result<LogicalPlan> {
         },
         expr => Ok(Transformed::no(expr)),
     })
+}
+
+/// For a cast that needs no check.
+pub fn as_written(cast: Expr) -> Expr {
+    function().call(vec![cast, lit("")])
 }
 
 pub fn is_written(expr: &Expr) -> bool {

@@ -80,15 +80,9 @@ async fn a_whole_number_is_exact_or_an_error() {
             "SELECT 9007199254740993 > 9007199254740992.5, 9007199254740993 > 9.007199254740992e15",
             "true true",
         ),
-        ("SELECT 9007199254740993 = 9007199254740992::double", "error: 9007199254740993 would be rounded"),
-        (
-            "SELECT CASE 9007199254740993 WHEN 9007199254740992::double THEN 1 END",
-            "error: 9007199254740993 would",
-        ),
         ("SELECT id * 1.0 FROM nodes", rounded),
         ("SELECT coalesce(id, 0.5) FROM nodes", rounded),
         ("SELECT id FROM nodes UNION ALL SELECT 0.5", rounded),
-        ("SELECT id FROM nodes INTERSECT SELECT 0.5", rounded),
         ("SELECT max(id::double) > 1e19, 1799590657418000000 / 1e9 > 0 FROM nodes", "true true"),
     ])
     .await;
@@ -134,30 +128,74 @@ async fn a_window_along_the_tree_keeps_fractions_and_has_one_zero() {
     .await;
 }
 
-/// Its sign depends on the processor, and DataFusion puts a negative one before all numbers.
-#[cfg(target_arch = "x86_64")]
 #[tokio::test]
-#[should_panic(expected = "found:    true")]
-async fn open_zero_by_zero_is_no_less_than_a_number() {
-    check(&[("SELECT depth / 0.0 < 0.5 FROM nodes WHERE depth = 0", "false")]).await;
+async fn there_is_one_nan_and_it_is_greater_than_every_number() {
+    check(&[
+        ("SELECT depth / 0.0 < 0.5, -(depth / 0.0) > 'inf'::real FROM nodes WHERE depth = 0", "false true"),
+        (
+            "SELECT asin(2.0) = '-nan'::double, 1 % 0.0 > 1, array_min(['-nan', '1']::double[])",
+            "true true 1.0",
+        ),
+        ("SELECT sum((depth - 0.5) / 0.0) > 0, min(depth / 0.0) FROM nodes", "true inf"),
+        ("SELECT sum((depth - 0.5) / 0.0) OVER () > 0 FROM nodes LIMIT 1", "true"),
+        ("SELECT sum((depth - 0.5) / 0.0) OVER subtree > 0 FROM nodes QUALIFY depth = 0", "true"),
+    ])
+    .await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "found:    true")]
-async fn open_a_float_is_not_cut_to_15_places_beside_a_decimal() {
-    check(&[("SELECT 0::decimal(10, 2) = 1e-20", "false")]).await;
+async fn a_float_is_compared_exactly_with_any_other_number() {
+    check(&[
+        ("SELECT 0::decimal(10, 2) = 1e-20, 0::decimal(10, 2) < 1e-300, 1::decimal(3, 1) < 1e300", "false true true"),
+        ("SELECT 0.1::decimal(38, 30) = 0.1, 0.1::decimal(2, 1) = 0.1::real, 0.1::decimal(38, 30)::double", "true true 0.1"),
+        ("SELECT '0.10000000000000000001'::decimal(38, 30) > 0.1, 16777217 > 16777216::real", "true true"),
+        ("SELECT 9007199254740993 = x, 9007199254740993 > x FROM (SELECT 9007199254740992::double AS x)", "false true"),
+        ("SELECT CASE 9007199254740993 WHEN 9007199254740992::double THEN 1 END", "null"),
+        ("SELECT x = 1e23, -x = -1e23, y = 1.2345678901234567e18 FROM (VALUES (1e23, 1.2345678901234567e18)) t (x, y)", "true true true"),
+        ("SELECT count(*) FROM nodes n WHERE (SELECT id FROM nodes WHERE id = n.id) > 0.5", "5"),
+        ("SELECT count(*) FROM nodes WHERE id IN (SELECT id::double FROM nodes)", "4"),
+        ("SELECT count(*) FROM nodes WHERE (id, depth) NOT IN (SELECT id::double, depth FROM nodes)", "1"),
+        ("SELECT id FROM nodes INTERSECT SELECT 2.0", "2"),
+        (
+            "SELECT (SELECT count(*) FROM nodes WHERE depth < x), (SELECT count(*) FROM nodes WHERE depth * 1::decimal(2, 1) < x)
+            FROM (SELECT 0::int AS x UNION ALL SELECT 1e-20) ORDER BY x",
+            "0 0; 1 1",
+        ),
+    ])
+    .await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "found:    true")]
-async fn open_a_large_bigint_differs_from_a_near_float_in_a_list() {
-    check(&[("SELECT array_has([9007199254740993], 9007199254740992::double)", "false")]).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "would be rounded to a float")]
-async fn open_the_id_of_a_subquery_can_be_compared_with_a_fraction() {
-    check(&[("SELECT count(*) FROM nodes n WHERE (SELECT id FROM nodes WHERE id = n.id) > 0.5", "5")]).await;
+async fn a_number_among_floats_keeps_its_value_or_is_an_error() {
+    let rounded = "error: 9007199254740993 would be rounded to a float";
+    check(&[
+        ("SELECT array_has([9007199254740993], 9007199254740992::double)", rounded),
+        ("SELECT array_position([9007199254740992.0], 9007199254740993)", rounded),
+        ("SELECT [9007199254740993] = [9007199254740992.0]", rounded),
+        ("SELECT {'a': 9007199254740993} = {'a': 9007199254740992.0}", rounded),
+        ("SELECT [9007199254740993, 0.5]", rounded),
+        ("SELECT floor(9007199254740993)", rounded),
+        ("SELECT nullif(9007199254740993, 9007199254740992.0)", rounded),
+        ("SELECT greatest(9007199254740993, 0.5)", rounded),
+        ("SELECT CASE WHEN true THEN 9007199254740993 ELSE 0.5 END", rounded),
+        ("SELECT 9007199254740993 UNION SELECT 0.5", rounded),
+        ("VALUES (9007199254740993), (0.5)", rounded),
+        ("SELECT lag(9007199254740993, 1, 0.5) OVER ()", rounded),
+        ("SELECT lag(depth / 2.0, 1, 9007199254740993) OVER path FROM nodes", rounded),
+        ("SELECT lag(0.5, 1, 9007199254740993) OVER ()", "error: "),
+        ("SELECT lag(1::decimal(5, 2), 1, 1234567.89) OVER ()", "1234567.890000000000000"),
+        ("VALUES (1::decimal(3, 1)), (1e-20)", "error: 1e-20 would be rounded to a decimal"),
+        ("SELECT greatest(0::decimal(3, 1), 1e-20), nullif(0::decimal(3, 1), 1e-20)", "1e-20 0.0"),
+        ("SELECT [0::decimal(3, 1)] = [1e-20], lag(1::decimal(3, 1), 1, 1e-20) OVER ()", "false 1e-20"),
+        ("SELECT 0.1::decimal(3, 1) AS x UNION SELECT 1e-20 ORDER BY x", "1e-20; 0.1"),
+        ("SELECT coalesce(NULL::decimal(3, 1), 1234567.89)", "1234567.890000000000000"),
+        ("SELECT [9007199254740993]::double[], sqrt(9007199254740993) > 0", "[9007199254740992.0] true"),
+        (
+            "SELECT round(9007199254740993), abs(9007199254740993), avg(9007199254740993) > 0",
+            "9007199254740993 9007199254740993 true",
+        ),
+    ])
+    .await;
 }
 
 #[tokio::test]
