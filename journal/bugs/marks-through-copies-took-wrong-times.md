@@ -13,10 +13,10 @@ Edge lists could count as foreign too. They are how many campaigns arrive, thoug
 
 **Cost.** No request is added. A campaign that comes as a file with a tree's ids gives a fix only its first time.
 
-**What is left.** These scripts in `tests/repro/triage` are open:
+**What is left.** This script in `tests/repro/triage` is open:
 
 - `mark_through_an_edge_list_hides_a_return`: nothing tells an old edge list from a new one.
-- `mark_through_an_archive_misses_a_former_signature`: a tree that lacks the bug gives the mark no text, and so no way to find the fix under its former signature. Taking the earliest of all fixes that might be this bug's would cause false returns in plainer use.
-- `mark_through_a_pruned_tree_makes_a_false_return` and `pruning_makes_copies_beside_own_nodes_returns`: a pruning would have to store when the tree and each bug last ran. That was not tried. The time of the last commit is at hand, but an idle agent moves it, which hides returns.
+
+Three more were fixed later: [one of imports](import-moved-a-fix-under-a-former-signature.md), and [two of prunings](pruning-made-false-returns.md).
 
 **Tests.** `gate::a_foreign_import_gives_a_fix_its_first_time_and_never_a_later_one`, `gate::a_mark_through_a_copy_keeps_the_time_of_the_fix_that_stands`, and the command line's `a_copy_of_a_fixed_bugs_crash_is_no_return_unless_its_tree_is_unknown`. `gate::a_mark_through_a_copy_takes_no_time_from_the_fix_of_one_part` guards against the shorter option. No test has an import with too many ranges.

@@ -188,8 +188,8 @@ impl Copier {
                 .await?;
             let (findings, copy) = (found.content?, names::findings(self.to_tree));
             // A backup may have the only copy of those that the tree has lost.
-            let is_stand_in = findings == StoredFindings::given_up()
-                || StoredFindings::decode(&findings).is_some_and(|it| are_of_an_earlier_pruning(&it, tree));
+            let is_stand_in = StoredFindings::decode(&findings)
+                .is_some_and(|it| it == StoredFindings::default() || are_of_an_earlier_pruning(&it, tree));
             if !is_stand_in || self.to.storage().store.examine(&copy, if_sound).await?.content.is_err() {
                 self.to.write(&copy, findings).await?;
             }

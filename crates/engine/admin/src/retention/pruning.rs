@@ -173,7 +173,7 @@ impl Leader<'_> {
         let _turn = retention.sweeps.acquire().await;
         let Counts { nodes, kept } = match staged {
             Some(staged) => {
-                let findings = retention.triage.keep_findings(tree, staged, keep);
+                let findings = retention.triage.keep_findings(&retention.catalog, tree, staged, keep);
                 try_join(stage(tasks, tree, staged, keep).boxed(), findings).await?.0
             }
             None => Sweep::new(tasks, tree, keep, false).await?.count().await?,

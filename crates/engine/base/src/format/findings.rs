@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use rootline_protocol::{NodeId, Rule};
+use rootline_protocol::{NodeId, Rule, Signature};
 use serde::{Deserialize, Serialize};
 
 use super::after_header;
-use super::bug_table::Renamings;
+use super::bug_table::{Commit, Renamings};
+use super::old::extended;
 use super::old::findings::OldFindings;
 use super::record::Record;
 use crate::base::wire::unframe;
@@ -25,6 +26,11 @@ pub struct StoredFindings {
     pub kinds: Option<BTreeSet<String>>,
     /// Of the signatures that were marked under other rules.
     pub renamings: Renamings,
+    /// When the last node that is no local copy was committed, and the last that is no copy at all. Formats 8 and 9 lack them.
+    pub last_runs_ms: [Option<u64>; 2],
+    /// By kind and bug: its newest crashes of those two sorts, unless they are its newest of all. They are unknown for a bug
+    /// that is not listed.
+    pub runs_before_copies: BTreeMap<String, BTreeMap<Signature, Vec<Commit>>>,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -45,19 +51,22 @@ impl StoredFindings {
 
 impl Record for StoredFindings {
     const MAGIC: [u8; 4] = *b"RLFI";
-    const VERSION: u16 = 9;
+    const VERSION: u16 = 12;
 
     fn decode(bytes: &[u8]) -> Option<Self> {
         let record = unframe(bytes)?;
-        match after_header(record, Self::MAGIC, 8) {
-            Some(fields) => postcard::from_bytes::<OldFindings>(fields).ok().map(Into::into),
+        if let Some(fields) = after_header(record, Self::MAGIC, 8) {
+            return postcard::from_bytes::<OldFindings>(fields).ok().map(Into::into);
+        }
+        match after_header(record, Self::MAGIC, 9) {
+            Some(fields) => extended(fields, ([None::<u64>; 2], BTreeMap::<(), ()>::new())),
             None => postcard::from_bytes(after_header(record, Self::MAGIC, Self::VERSION)?).ok(),
         }
     }
 }
 
 #[test]
-fn the_bytes_of_formats_8_and_9_stay_readable() {
+fn the_bytes_of_formats_8_9_and_12_stay_readable() {
     let bug = StoredBug {
         text: "x".into(),
         count: 2,
@@ -76,5 +85,9 @@ fn the_bytes_of_formats_8_and_9_stay_readable() {
         ..old
     };
     let before = b"RLFI\x09\0\x01\x01\x01\0\x01m\x01\x05crash\x01\x01x";
-    assert_eq!(decode(before, b"\x01\x05crash\x01\x02{}\x01\x01\x01k\0"), Some(new));
+    assert_eq!(decode(before, b"\x01\x05crash\x01\x02{}\x01\x01\x01k\0").as_ref(), Some(&new));
+    let runs_before_copies = [("c".into(), BTreeMap::new())].into();
+    let newest = StoredFindings { last_runs_ms: [Some(7), None], runs_before_copies, ..new };
+    let before = b"RLFI\x0c\0\x01\x01\x01\0\x01m\x01\x05crash\x01\x01x";
+    assert_eq!(decode(before, b"\x01\x05crash\x01\x02{}\x01\x01\x01k\0\x01\x07\0\x01\x01c\0"), Some(newest));
 }

@@ -66,9 +66,13 @@ pub struct StoredMark {
     /// The signatures of the marks that the bug had inherited. For its crashes, this one takes their place.
     ///
     /// A fix whose time is that of a run has its own here too, since it undoes what marks through copies have settled.
+    /// One whose time comes from a foreign node has [`FOREIGN_TIME`].
     pub replaces: BTreeSet<Signature>,
     pub order: u64,
 }
+
+/// It is no bug's signature.
+pub const FOREIGN_TIME: Signature = Signature(3);
 
 impl ProjectRecord {
     pub fn catch_up(&mut self, other: &ProjectRecord) {

@@ -15,7 +15,7 @@ use super::verdict::is_settled;
 use super::{Grouping, Triage};
 use crate::base::Trace;
 use crate::catalog::{Catalog, Freshness, Tree};
-use crate::format::bug_table::Summary;
+use crate::format::bug_table::{Group, Summary};
 use crate::query::across::search;
 
 const RECORDS_IN_A_PAGE: usize = 1000;
@@ -29,11 +29,17 @@ pub struct Copies {
     pub foreign: RangeSet<NodeId>,
 }
 
+impl Copies {
+    pub fn all(&self) -> RangeSet<NodeId> {
+        &self.local | &self.foreign
+    }
+}
+
 impl Triage {
     /// The tree's crashes without the copied ones. `None` if that changes no return.
     ///
-    /// A foreign crash may have run, and so may one that a pruning has removed from before a copy. Such a bug keeps all
-    /// its crashes, until it is marked as fixed through this tree.
+    /// A foreign crash may have run, and so may one that an earlier release has pruned from before a copy. Such a bug
+    /// keeps all its crashes, until it is marked as fixed through this tree.
     #[boxed]
     pub(super) async fn own_crashes(
         self: &Arc<Self>,
@@ -65,6 +71,10 @@ impl Triage {
                 })
             {
                 return None;
+            }
+            if found.pruned_runs.has(bug) {
+                let newest = found.pruned_runs.newest(bug, &left, &local)?;
+                return Some((*bug, Group { newest, ..crashes.clone() }));
             }
             let are_all_left = !found.of_other_rules.contains(bug)
                 && found

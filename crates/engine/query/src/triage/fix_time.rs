@@ -13,11 +13,12 @@ use rootline_macros::boxed;
 use rootline_protocol::{NodeId, Result, Signature};
 
 use super::copies::Copies;
+use super::pruned_runs::PrunedRuns;
 use super::scan::FILES_IN_FLIGHT;
-use super::{Grouping, Triage};
+use super::{Grouping, Triage, has_findings};
 use crate::base::{Trace, id};
 use crate::catalog::{Catalog, Cut, Tree};
-use crate::format::bug_table::Summary;
+use crate::format::bug_table::{Commit, Summary};
 use crate::lsm::{FileBlocks, Region};
 use crate::query::across::all_blocks;
 
@@ -37,6 +38,8 @@ pub struct Fix<'a> {
 pub enum FixTime {
     /// The marked tree has run until then.
     OfRun(u64),
+    /// The same by a foreign node, which may have run long before. It was taken since no earlier fix is known.
+    OfImport(u64),
     /// It is 0 if no earlier mark shows a time either, so that every crash that has run is a return.
     Kept(u64),
 }
@@ -50,37 +53,55 @@ impl Triage {
         kinds: &BTreeSet<String>,
         Fix { summary, heirs, so_far }: Fix<'_>,
     ) -> Result<FixTime> {
-        let Copies { local: mut skipped, foreign } = self.copies_in(catalog, tree).await?;
+        let copies = self.copies_in(catalog, tree).await?;
         // Campaigns may come from elsewhere, so a foreign node gives a fix its first time. It never makes that later.
-        skipped.extend(foreign.into_iter().filter(|_| so_far.is_some()));
-        let newest = |summary: &Summary| {
-            let crashes = heirs.iter().filter_map(|heir| summary.groups.get(heir)).map(|bug| bug.newest);
-            crashes.max_by_key(|crash| crash.ms)
+        let skipped = if so_far.is_some() { copies.all() } else { copies.local.clone() };
+        let crashes = heirs.iter().filter_map(|heir| summary.groups.get(heir)).map(|bug| bug.newest);
+        let Some(last) = crashes.max_by_key(|crash| crash.ms) else {
+            return Ok(match (last_runs_ms(tree, &copies).await?, so_far) {
+                ([Some(anywhere), here], None) if Some(anywhere) > here => FixTime::OfImport(anywhere),
+                ([_, here], _) => here.map_or(FixTime::Kept(so_far.unwrap_or(0)), FixTime::OfRun),
+            });
         };
-        let Some(last) = newest(summary) else {
-            return Ok(last_run_ms(tree, &skipped)
-                .await?
-                .map_or(FixTime::Kept(so_far.unwrap_or(0)), FixTime::OfRun));
+        let time_of = |crash: Commit| match copies.foreign.contains(&crash.id) {
+            true => FixTime::OfImport(crash.ms),
+            false => FixTime::OfRun(crash.ms),
         };
         if !skipped.contains(&last.id) {
-            return Ok(FixTime::OfRun(last.ms));
+            return Ok(time_of(last));
         }
-        let own = self.count(tree, &Grouping { skipped, ..Grouping::of(tree, kinds).await? }).await?.summary;
+        let grouping = Grouping::of(tree, kinds).await?;
+        let pruned = match has_findings(tree) {
+            true => self.findings(tree, &grouping).await?.pruned_runs,
+            false => PrunedRuns::default(),
+        };
+        let left = self.count(tree, &Grouping { skipped: skipped.clone(), ..grouping }).await?.summary;
+        let own = heirs.iter().filter_map(|heir| pruned.newest(heir, &left, &skipped));
         let kept = so_far.unwrap_or(0).min(last.ms);
-        Ok(newest(&own)
-            .map(|crash| crash.ms)
-            .filter(|&ms| ms >= kept)
-            .map_or(FixTime::Kept(kept), FixTime::OfRun))
+        Ok(own
+            .max_by_key(|crash| crash.ms)
+            .filter(|crash| crash.ms >= kept)
+            .map_or(FixTime::Kept(kept), time_of))
     }
 }
 
-/// When the tree's last node that is no copy was committed. If a pruning has removed that, the time is earlier.
-async fn last_run_ms(tree: &Tree, copied: &RangeSet<NodeId>) -> Result<Option<u64>> {
+/// When the tree last ran, with its foreign nodes and without them.
+pub async fn last_runs_ms(tree: &Tree, copies: &Copies) -> Result<[Option<u64>; 2]> {
+    let pruned = if has_findings(tree) { tree.stored_findings().await?.last_runs_ms } else { [None; 2] };
+    let anywhere = last_run_ms(tree, &copies.local, pruned[0]).await?;
+    Ok(match copies.foreign.is_empty() {
+        true => [anywhere; 2],
+        false => [anywhere, last_run_ms(tree, &copies.all(), pruned[1]).await?],
+    })
+}
+
+/// When the tree's last node that is no copy was committed. If an earlier release has pruned that, the time is earlier.
+async fn last_run_ms(tree: &Tree, copied: &RangeSet<NodeId>, pruned: Option<u64>) -> Result<Option<u64>> {
     let regions = tree.snapshot(&Trace::default()).await?.cut.regions_since(&Cut::default(), tree);
     let lasts = try_join_all(regions.into_iter().map(|region| last_run_in(region, copied))).await?;
     let life = tree.life();
     let has_run = copied.is_empty() && life.pruned.first().is_some_and(|first| first.sizes.nodes_before > 0);
-    Ok(lasts.into_iter().flatten().max().or(life.created_ms.filter(|_| has_run)))
+    Ok(lasts.into_iter().flatten().chain(pruned).max().or(life.created_ms.filter(|_| has_run)))
 }
 
 async fn last_run_in(mut rest: Region, copied: &RangeSet<NodeId>) -> Result<Option<u64>> {

@@ -15,12 +15,14 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use super::causes::Shared;
+use super::copies::Copies;
+use super::fix_time::last_runs_ms;
 use super::regrouping::{Regrouping, follow_stored};
 use super::{Findings, Grouping, Triage};
 use crate::admission::in_time;
 use crate::base::fault::Fault;
 use crate::base::{Backoff, Trace};
-use crate::catalog::Tree;
+use crate::catalog::{Catalog, Tree};
 use crate::format::bug_table::{Commit, Group, Summary, UNSURE};
 use crate::format::findings::{StoredBug, StoredFindings};
 use crate::format::life::KeptKinds;
@@ -80,6 +82,7 @@ impl Triage {
     #[boxed]
     pub async fn keep_findings(
         self: &Arc<Self>,
+        catalog: &Arc<Catalog>,
         tree: &Arc<Tree>,
         staged: &Tree,
         keep: &KeptKinds,
@@ -91,13 +94,14 @@ impl Triage {
             if found.content.is_ok() {
                 return Ok(());
             }
-            let findings = self.findings_to_keep(tree, keep).await.map_err(explained)?;
+            let findings = self.findings_to_keep(catalog, tree, keep).await.map_err(explained)?;
             store.replace(path, found, findings.encode()).await?;
         }
     }
 
     async fn findings_to_keep(
         self: &Arc<Self>,
+        catalog: &Arc<Catalog>,
         tree: &Arc<Tree>,
         keep: &KeptKinds,
     ) -> Result<StoredFindings> {
@@ -107,6 +111,7 @@ impl Triage {
             true => tree.stored_findings().await.map(|earlier| (earlier.kinds, earlier.causes))?,
             false => (persist(tree, || all_kinds(&self.queries, tree)).await?, BTreeMap::new()),
         };
+        let copies = &persist(tree, || self.copies_in(catalog, tree)).await?;
         let mut kept = StoredFindings {
             rules: naming.fingerprint(),
             rule_list: Some(naming.rules.clone()),
@@ -114,12 +119,14 @@ impl Triage {
             bugs: BTreeMap::new(),
             causes,
             kinds,
+            last_runs_ms: persist(tree, || last_runs_ms(tree, copies)).await?,
+            runs_before_copies: BTreeMap::new(),
         };
         let (life, crashes) = (tree.life(), BugsQuery::default().kinds);
         let named = life.pruned.first().map_or(keep, |first| &first.keep).0.keys();
         for kind in BTreeSet::from_iter(named.chain(&crashes)) {
             let grouping = Grouping { kinds: [kind.clone()].into(), ..grouping.clone() };
-            match self.add_findings(tree, kind, &grouping, keep, &mut kept).await {
+            match self.add_findings(tree, kind, &grouping, copies, keep, &mut kept).await {
                 // The events of a kind such as `pass` may well be too many to be crashes.
                 Err(error)
                     if matches!(error.code, Code::TooLarge | Code::Removed) && !crashes.contains(kind) =>
@@ -137,6 +144,7 @@ impl Triage {
         tree: &Arc<Tree>,
         kind: &str,
         grouping: &Grouping,
+        copies: &Copies,
         keep: &KeptKinds,
         kept: &mut StoredFindings,
     ) -> Result<()> {
@@ -146,8 +154,12 @@ impl Triage {
         if !needs_bugs && !needs_causes {
             return Ok(());
         }
-        let Summary { groups, renamings, .. } =
-            persist(tree, || self.findings(tree, grouping)).await?.summary;
+        let found = persist(tree, || self.findings(tree, grouping)).await?;
+        if needs_bugs {
+            let runs = persist(tree, || self.runs_before_copies(tree, grouping, &found, copies)).await?;
+            kept.runs_before_copies.insert(kind.to_owned(), runs);
+        }
+        let Summary { groups, renamings, .. } = found.summary;
         kept.renamings.extend(renamings);
         let large = groups.iter().filter(|(_, group)| group.count >= LEAST_CRASHES);
         let large = large.map(|(&signature, group)| (Reverse(group.count), signature));
@@ -267,7 +279,7 @@ impl Triage {
             if tree.has_thinned(kind).await?
                 && let Some(of_kind) = stored.bugs.get(kind)
             {
-                bugs.extend(of_kind);
+                bugs.extend(of_kind.iter().map(|bug| (kind, bug)));
                 whole.kinds.remove(kind);
             }
         }
@@ -278,11 +290,11 @@ impl Triage {
         let mut found = Findings { nodes, unknown_kinds, ..self.count(tree, &whole).await? };
         let total = |summary: &Summary| summary.groups.values().map(|group| group.count).sum::<u64>();
         let has_lost_crashes =
-            total(&remaining) < total(&found.summary) + bugs.iter().map(|bug| bug.count).sum::<u64>();
+            total(&remaining) < total(&found.summary) + bugs.iter().map(|(_, bug)| bug.count).sum::<u64>();
         found.stored_by =
             made_by.clone().filter(|_| !stored.renamings.iter().any(|&(from, _)| from == UNSURE));
         let regrouping = Regrouping { grouping, made_by, stored, remaining: &remaining, has_lost_crashes };
-        bugs.into_iter().for_each(|bug| regrouping.add(bug, &mut found));
+        bugs.into_iter().for_each(|(kind, bug)| regrouping.add(kind, bug, &mut found));
         Ok(Findings { remaining: Some(remaining), ..found })
     }
 }

@@ -22,7 +22,7 @@ use super::{Findings, Grouping, Triage, has_findings};
 use crate::base::Trace;
 use crate::catalog::{Catalog, Freshness, Tree};
 use crate::format::bug_table::{ANOTHER, Group, Summary, under};
-use crate::format::project::StoredMark;
+use crate::format::project::{FOREIGN_TIME, StoredMark};
 use crate::project::{self, Author, Project};
 
 /// Those of one project.
@@ -102,7 +102,12 @@ impl Triage {
             let fix = Fix { summary: &summary, heirs, so_far };
             match self.time_of_fix(catalog, &tree, &query.kinds, fix).await? {
                 FixTime::Kept(ms) => ms,
+                FixTime::OfImport(ms) => {
+                    mark.replaces.extend([signature, FOREIGN_TIME]);
+                    ms
+                }
                 FixTime::OfRun(ms) => {
+                    mark.replaces.remove(&FOREIGN_TIME);
                     mark.replaces.insert(signature);
                     ms
                 }

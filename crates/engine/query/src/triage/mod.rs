@@ -20,6 +20,7 @@ mod kept;
 mod marks;
 mod moves;
 mod old_marks;
+mod pruned_runs;
 mod regrouping;
 mod scan;
 mod table;
@@ -56,6 +57,7 @@ pub struct Findings {
     pub of_other_rules: BTreeSet<Signature>,
     /// What has made the texts of its stored bugs, if that is known and is the same for all.
     pub stored_by: Option<Naming>,
+    pruned_runs: pruned_runs::PrunedRuns,
     pub nodes: u64,
     pub cut: Cut,
     pub unknown_kinds: BTreeMap<String, Vec<String>>,

@@ -52,7 +52,7 @@ pub struct Regrouping<'a> {
 
 impl Regrouping<'_> {
     /// A bug that today's rules would split stays whole, since the counts of its parts are lost.
-    pub fn add(&self, bug: &StoredBug, found: &mut Findings) {
+    pub fn add(&self, kind: &str, bug: &StoredBug, found: &mut Findings) {
         let (rules, former) = (&self.grouping.rules, Signature::of(&bug.text));
         let has_other_rules =
             self.made_by.as_ref().is_none_or(|then| !then.agrees_on(&bug.text, rules.naming()));
@@ -86,6 +86,8 @@ impl Regrouping<'_> {
 
         let [first, newest] =
             bug.commits.map(|[era, ms, slot, id]| Commit { era: era as usize, ms, slot, id });
+        let runs = self.stored.runs_before_copies.get(kind).and_then(|runs| runs.get(&former));
+        found.pruned_runs.add(now, newest, runs);
         let (count, shallowest) = (bug.count, bug.shallowest);
         found.summary.add(now, Group { text, count, first, newest, shallowest, sample: Sample::default() });
     }

@@ -7,7 +7,7 @@ use rootline_protocol::{Mark, Naming, Signature, Status};
 
 use crate::base::MOST_SKEW;
 use crate::format::bug_table::Group;
-use crate::format::project::StoredMark;
+use crate::format::project::{FOREIGN_TIME, StoredMark};
 use crate::project;
 
 pub struct Inherited {
@@ -26,6 +26,12 @@ impl Inherited {
     fn overrules(&self, earlier: &Inherited, bug: Signature) -> bool {
         let (own, other) = (&self.mark, earlier.mark.signature);
         let names_it = own.signature == other || own.replaces.contains(&other);
+        // A tree that lacks the bug cannot show a fix under a former signature, whose time an import must not make later.
+        let are_fixes = [own, &earlier.mark].iter().all(|mark| mark.status == Status::Fixed);
+        let is_later = own.fixed_after_ms > earlier.mark.fixed_after_ms;
+        if are_fixes && is_later && !names_it && own.replaces.contains(&FOREIGN_TIME) {
+            return false;
+        }
         let is_covered = |then: &Naming| {
             let has_the_steps = |later: &Naming| match &earlier.mark.text {
                 Some(text) => later.steps.agrees_on(text, then.steps),

@@ -151,14 +151,67 @@ fn a_copied_crash_is_no_return_and_hides_none() {
 
 /// As `copy-paths` or an import records them.
 async fn record_copies(tree: &Tree, records: &'static str, kind: &'static str, ids: Range<NodeId>) {
+    record_all_copies(tree, records, [(kind, ids)]).await
+}
+
+async fn record_all_copies(
+    tree: &Tree,
+    records: &'static str,
+    copies: impl IntoIterator<Item = (&'static str, Range<NodeId>)>,
+) {
     let (name, records) = (tree.name, Tree::create(&tree.cluster, records, 1).await);
     let mut pen = Pen::open(&records, "query-0").await;
     let origin = tree.cluster.call("query-0", move |node| async move { node.incarnation(name).await }).await;
-    let (key, body, mut payload) =
-        (format!("{:016x}", origin.unwrap()), CopiedIds(ids).to_string(), Payloads::default());
-    payload.push(Some(&key), [Event { kind, time: None, body: body.as_bytes() }]);
-    let id = records.model.lock().add(pen.stream, None, payload);
-    pen.send(id..id + 1).await;
+    let key = format!("{:016x}", origin.unwrap());
+    for (kind, ids) in copies {
+        let (body, mut payload) = (CopiedIds(ids).to_string(), Payloads::default());
+        payload.push(Some(&key), [Event { kind, time: None, body: body.as_bytes() }]);
+        let id = records.model.lock().add(pen.stream, None, payload);
+        pen.send(id..id + 1).await;
+    }
+}
+
+/// Each letter is a node that has `r`un here, a `c`opy or a `f`oreign one. A capital one has the bug. After each node, another
+/// campaign shows the bug, so the statuses of those tell the time of the fix.
+#[test]
+fn a_pruning_changes_no_return_and_no_time_of_a_fix() {
+    const NIGHTS: [&str; 4] = ["main-1", "main-2", "main-3", "main-4"];
+    for nodes in ["r", "rfc", "fc", "rCC", "RCC", "RFC", "CFC", "CRr"] {
+        stories(0..1, |world| async move {
+            let (tree, mut pen) = with_tables(&world, 1).await;
+            let root = pen.write_alike(1, None, b"kept").await;
+            let sunday = night(&tree.cluster, "main-0", &["lost write"]).await;
+            let (mut nights, mut copies) = (vec![tree.clone()], vec![(COPIED_IDS, root..root + 1)]);
+            for (letter, name) in nodes.chars().zip(NIGHTS) {
+                let id =
+                    crash(&mut pen, 1, if letter.is_uppercase() { "lost write" } else { "torn page" }).await;
+                match letter.to_ascii_lowercase() {
+                    'c' => copies.push((COPIED_IDS, id..id + 1)),
+                    'f' => copies.push((FOREIGN_IDS, id..id + 1)),
+                    _ => {}
+                }
+                wait(1.0).await;
+                nights.push(night(&tree.cluster, name, &["lost write"]).await);
+            }
+            record_all_copies(&tree, "main--rootline-copies", copies).await;
+            tree.close().await;
+            let verdicts = async || {
+                let mut all = Vec::new();
+                for through in [&sunday, &tree] {
+                    mark(through, "lost write at N", Status::Fixed, None).await.unwrap();
+                    for night in &nights {
+                        all.push(statuses(night, None).await);
+                    }
+                }
+                all
+            };
+            let before = verdicts().await;
+            for _ in 0..2 {
+                tree.run_pruning(&keep("log"), false).await.unwrap();
+                assert_eq!(verdicts().await, before, "{nodes}");
+            }
+        });
+    }
 }
 
 #[test]
@@ -191,9 +244,7 @@ fn only_a_node_that_has_run_gives_the_time_of_a_fix() {
 
 #[test]
 fn a_copy_is_no_return_after_a_pruning_and_a_mark_through_it_hides_none() {
-    for (has_own_node, kept, status) in
-        [(false, "log", "fixed"), (true, "verdict", "fixed"), (true, "log", "returned")]
-    {
+    for (has_own_node, kept) in [(false, "log"), (true, "verdict"), (true, "log")] {
         stories(0..1, |world| async move {
             let (copies, mut pen) = with_tables(&world, 1).await;
             let monday = night(&copies.cluster, "main-1", &["lost write"]).await;
@@ -212,7 +263,7 @@ fn a_copy_is_no_return_after_a_pruning_and_a_mark_through_it_hides_none() {
             record_copies(&copies, "main--rootline-copies", COPIED_IDS, root..last + 2).await;
             copies.close().await;
             copies.run_pruning(&keep(kept), false).await.unwrap();
-            assert_eq!(statuses(&copies, None).await, [status], "with {kept} kept");
+            assert_eq!(statuses(&copies, None).await, ["fixed"], "with {kept} kept");
 
             mark(&copies, "lost write at N", Status::Fixed, None).await.unwrap();
             for (tree, status) in [(&copies, "fixed"), (&monday, "fixed"), (&tuesday, "returned")] {
@@ -223,7 +274,7 @@ fn a_copy_is_no_return_after_a_pruning_and_a_mark_through_it_hides_none() {
 }
 
 /// A tree whose nodes are all copies of this kind. It is named after its `records`.
-async fn copied_night(
+pub async fn copied_night(
     cluster: &Arc<Cluster>,
     records: &'static str,
     kind: &'static str,

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use rootline_protocol::{Signature, Status, Trend};
+use rootline_protocol::{FOREIGN_IDS, Signature, Status, Trend};
 use rootline_sim::Cluster;
 use rootline_sim::world::World;
 
 use crate::bugs::{against, with_tables};
-use crate::gate::gate;
+use crate::gate::{copied_night, gate};
 use crate::kit::*;
 use crate::marks::{keep_status, mark, night, set_rules, statuses};
 
@@ -125,6 +125,24 @@ fn known_moves_to_no_bug_that_ran_beside_it_in_the_baseline() {
         ] {
             let later = night(cluster, name, &[&key_error(line)]).await;
             assert_eq!(statuses(&later, Some(baseline)).await, [status], "{line} against {baseline}");
+        }
+    });
+}
+
+#[test]
+fn a_mark_by_a_new_signature_through_an_import_that_lacks_the_bug_hides_no_return() {
+    stories(0..1, |world| async move {
+        let cluster = &with_tables(&world, 1).await.0.cluster;
+        let sunday = night(cluster, "web-0", &[&key_error(40)]).await;
+        mark(&sunday, &text_of_key_error(40), Status::Fixed, None).await.unwrap();
+        let tuesday = night(cluster, "web-2", &[&key_error(44)]).await;
+        let archive = copied_night(cluster, "web-1--rootline-copies", FOREIGN_IDS, &["torn page"]).await;
+        let wednesday = night(cluster, "web-3", &["torn page"]).await;
+        for (through, status) in
+            [(&archive, "returned"), (&archive, "returned"), (&wednesday, "fixed"), (&archive, "fixed")]
+        {
+            mark(through, &text_of_key_error(44), Status::Fixed, None).await.unwrap();
+            assert_eq!(statuses(&tuesday, None).await, [status], "through {}", through.name);
         }
     });
 }
