@@ -32,6 +32,10 @@ All files are in `crates/sql/src/rewrite`.
 
 **Wrong guess.** A large literal was to count as a float if a float is shown with just its digits. Then `x = 1.2345678901234567e18` was false for an `x` from that very literal. It now counts as one if it has a point or an exponent, and the other side is a float.
 
-**Cost.** A query that puts a `bigint` above 2^53 among floats, as `coalesce(time, 0.5)` can, was rounded and now fails with the cure in its message. A decimal among floats that are not written out now gives a `double`. A comparison by places, and the pass over each calculated float, cost time that was not measured.
+**Cost.** A query that puts a `bigint` above 2^53 among floats, as `coalesce(time, 0.5)` can, was rounded and now fails with the cure in its message. A decimal among floats that are not written out now gives a `double`. A comparison by places, and the pass over each calculated float, cost time. An attempt to measure that on a busy machine failed: three runs of one query took 10 to 30 s on the old debug build, and 17 to 33 s on the new. A column beside a small written number, as in `depth > 1.5`, needs no places.
 
 **Tests.** In `dialect.rs`: `there_is_one_nan_and_it_is_greater_than_every_number`, `a_float_is_compared_exactly_with_any_other_number` and `a_number_among_floats_keeps_its_value_or_is_an_error`. The last group of `written.sql`, and the drawn forms with the type `n` or beside it. DuckDB itself rounds such comparisons, so its side casts the float to `hugeint`.
+
+**Runs.** The written queries and those of every form fail on the old code. On the new, 1,500 queries from the seed 3,000,000 on, with the tree's seed 8, had no difference and no refusal. DuckDB could not judge one. An earlier run differed at the seeds 2000765 and 2001443, both by a new form that gave `array_sort` a null. It puts nulls first, as in 0.10.0, while DuckDB puts them last. The form now has none.
+
+**What is left.** `lag(x, 1, 9007199254740993)` of a float fails with DataFusion's words about literals, and not with ours. `avg`, `median` and the percentiles of a large `bigint` are calculated with floats, and round.
