@@ -88,9 +88,18 @@ impl Paths<'_> {
         let resolve_one = |leaf: Found| {
             let trace = self.trace.fork();
             async move {
-                Path { queries, tree, leaf: &leaf, allowance, recall: None, selector: None, prefetch: None }
-                    .resolve(wanted.clone(), &trace)
-                    .await
+                Path {
+                    queries,
+                    tree,
+                    leaf: &leaf,
+                    allowance,
+                    recall: None,
+                    selector: None,
+                    prefetch: None,
+                    may_end_below: None,
+                }
+                .resolve(wanted.clone(), &trace)
+                .await
             }
         };
         let mut paths = stream::iter(self.leaves.to_vec()).map(resolve_one).buffer_unordered(PATHS_IN_FLIGHT);

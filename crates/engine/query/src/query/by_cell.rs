@@ -176,6 +176,8 @@ struct Resolver<'a> {
     /// The cells that are left to the blocks.
     shunned: FxHashSet<Cell>,
     coverage: Coverage,
+    /// The caller can do without the depths above this one.
+    first: u32,
     /// These three are by depth, and a stretch by that of its last node.
     known: BTreeMap<u32, Known>,
     tops: BTreeMap<u32, NodeId>,
@@ -208,6 +210,7 @@ impl<'a> Resolver<'a> {
             climber: Climber::new(manifest, path.queries.runs.hold(path.tree)),
             climbs: FxHashMap::default(),
             shunned: FxHashSet::default(),
+            first: depths.start,
             coverage: Coverage::new(depths),
             known,
             tops,
@@ -419,6 +422,13 @@ impl<'a> Resolver<'a> {
         if self.rules.is_high(link.id) || below == Some(Cell::under(link.id)) {
             self.tops.insert(link.depth, link.id);
         }
+        if (self.first..self.coverage.wanted.end - 1).contains(&link.depth)
+            && self.rules.is_high(link.id)
+            && self.path.may_end_below.is_some_and(|has_path| has_path(link))
+        {
+            self.first = link.depth + 1;
+            self.coverage.add(0..self.first);
+        }
         if link.depth >= self.coverage.wanted.start && !self.coverage.contains(link.depth) {
             self.known.entry(link.depth).or_insert(Known {
                 id: link.id,
@@ -539,7 +549,7 @@ impl<'a> Resolver<'a> {
 
     /// Long pieces get their depths first, since a whole copy is cached as it is sent.
     async fn finish(mut self) -> Result<Vec<Piece>> {
-        let (wanted, mut pieces) = (self.coverage.wanted, Vec::new());
+        let (wanted, mut pieces) = (self.first..self.coverage.wanted.end, Vec::new());
         self.path.allowance.keep(self.climber.into_hold());
         let mut coverage = Coverage::new(wanted.clone());
         self.in_runs.sort_by_key(|piece| Reverse(piece.depths.len()));

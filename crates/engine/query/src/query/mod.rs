@@ -36,6 +36,7 @@ pub use select::Selector;
 use self::path::homes;
 use self::path::light_trees::LightTrees;
 use self::path::part::{Encoded, PartKey};
+use self::path::segments::Popularity;
 use crate::admission::{Admission, Class, Limits, in_time};
 use crate::base::{Flights, Overdue, Runtime, Shares, Stage, Trace};
 use crate::catalog::Tree;
@@ -61,7 +62,8 @@ pub struct Queries {
     pub homes: homes::Homes,
     pub light_trees: LightTrees,
     pub spreading: across::Spreading,
-    /// How much of one reply may be in segments, which it holds without a permit.
+    popularity: Popularity,
+    /// The largest segment. A reply holds one without a permit while it records it, or while its client lags.
     segment_bytes: usize,
     deadline: Duration,
     /// Each query holds a clone while it runs.
@@ -85,6 +87,7 @@ impl Queries {
             light_trees: LightTrees::default(),
             spreading: across::Spreading::default(),
             limits: Limits::new(shares.queries, storage.runtime.cores()),
+            popularity: Popularity::default(),
             segment_bytes: shares.queries as usize / 300,
             deadline: storage.settings.query_deadline,
             running: Arc::default(),

@@ -84,12 +84,16 @@ pub struct Path<'a> {
     pub selector: Option<&'a Selector>,
     /// Does the same for the events.
     pub prefetch: Option<&'a Arc<Prefetch>>,
+    /// Says of a high node whether the caller has its path already. The node is only a guess, so the caller must look at
+    /// the first piece's parent.
+    pub may_end_below: Option<&'a (dyn Fn(Link) -> bool + Sync)>,
 }
 
 impl<'a> Path<'a> {
     /// The pieces at these depths, of which there must be some, in order and verified to have no gap.
     ///
     /// For a single path with an admission they may be only the deepest ones, where their spans' heads are very large.
+    /// They may also begin below a node that [`Self::may_end_below`] accepts.
     pub async fn resolve(self, depths: Range<u32>, trace: &Trace) -> Result<Vec<Piece>> {
         match self.tree.may_have_spans() {
             _ if !self.allowance.has_levels => self.resolve_without_spans(depths, trace.clone()).await,

@@ -26,6 +26,7 @@ mod properties;
 mod reads;
 mod renamed_bugs;
 mod repairs;
+mod segments;
 mod shortfalls;
 mod spread;
 mod sql;

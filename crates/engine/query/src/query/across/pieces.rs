@@ -56,6 +56,7 @@ impl Survey {
             recall: self.recall(),
             selector: None,
             prefetch: None,
+            may_end_below: None,
         }
     }
 

@@ -125,7 +125,16 @@ pub async fn home(
     let (tree, selector, allowance) = (&tree, Selector::of(query), &Allowance::admitted());
     let leaf = &find_for(tree, leaf, Some(&selector), trace).await?;
     let Some(depth) = naming_depth(tree, leaf) else { return Ok(None) };
-    let path = Path { queries, tree, leaf, allowance, recall: None, selector: None, prefetch: None };
+    let path = Path {
+        queries,
+        tree,
+        leaf,
+        allowance,
+        recall: None,
+        selector: None,
+        prefetch: None,
+        may_end_below: None,
+    };
     let pieces = Box::pin(path.resolve(depth..depth + 1, trace)).await?;
     let name = match &pieces[0].nodes {
         Nodes::Span(span) => Some(span.name.id),
@@ -153,7 +162,7 @@ impl Visit {
             Source::Pages { chains, .. } => {
                 name_of(chains.iter().find(|chain| chain.depths.contains(&depth))?.page)
             }
-            Source::Segment(_) | Source::Forgotten { .. } => return None,
+            Source::Segment { .. } | Source::Forgotten { .. } => return None,
         };
         Some(Visit::new(&question.tree, name, &question.selector, question.format))
     }

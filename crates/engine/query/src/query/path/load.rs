@@ -23,7 +23,7 @@ pub enum Loaded {
     /// It was all in the cache, and is left there because memory is short.
     InCache(Step),
     ToEncode(Box<(Recipe, Read)>, Room),
-    /// The span or a page is missing or damaged, so blocks must stand in.
+    /// The span or a page is missing or damaged, or the segment has left the cache. So its depths must be resolved again.
     Unusable,
 }
 
@@ -37,7 +37,7 @@ pub async fn prepare(
     let recipe = Recipe::new(&question, &step);
     let bytes = recipe.loading_bytes();
     // Most of a warm path is cached. To hold that would leave no room for the reads at its end.
-    let may_stay = recipe.is_complete() && !is_first && !matches!(step.source, Source::Segment(_));
+    let may_stay = recipe.is_complete() && !is_first;
     let room = if may_stay { read_ahead.spare_room(bytes) } else { read_ahead.room(bytes).now_or_never() };
     let held = match room {
         Some(room) => Some((recipe, room)),
@@ -158,7 +158,8 @@ async fn read(question: &Question, recipe: &mut Recipe, trace: &Trace) -> Result
             let pages = Vec::from_iter(chains.iter().map(|chain| decode(chain.page, trace.fork())));
             Ok(usable(tree, try_join_all(pages).await)?.map(Read::Pages))
         }
-        Source::Segment(_) | Source::Forgotten { .. } => unreachable!("neither is loaded"),
+        Source::Segment { .. } => Ok(None),
+        Source::Forgotten { .. } => unreachable!("it is not loaded"),
     }
 }
 

@@ -14,7 +14,7 @@ mod plan;
 pub(super) mod prefetch;
 mod recipe;
 pub(super) mod reply;
-mod segments;
+pub(super) mod segments;
 pub(super) mod step;
 
 use std::any::Any;
@@ -34,6 +34,7 @@ use self::homes::Visit;
 use self::part::Shape;
 use self::pipeline::Pipeline;
 use self::plan::{Plan, plan};
+use self::segments::Recorder;
 use self::step::Step;
 use super::Queries;
 use super::allowance::Allowance;
@@ -79,7 +80,13 @@ impl Question {
     pub fn path<'a>(&'a self, allowance: &'a Allowance) -> Path<'a> {
         let Question { queries, tree, leaf, selector, .. } = self;
         // guard keys-beside-heads: `Some(selector)` -> `$.filter(|_| false)`
-        Path { queries, tree, leaf, allowance, recall: None, prefetch: None, selector: Some(selector) }
+        let selector = Some(selector);
+        Path { queries, tree, leaf, allowance, selector, recall: None, prefetch: None, may_end_below: None }
+    }
+
+    /// JSON's parts are packed one by one, and those of matching nodes must be counted.
+    pub fn may_have_segments(&self) -> bool {
+        self.format != Format::Json && !self.selector.matching_only
     }
 
     /// How much of the forgotten steps is resolved again at once.
@@ -98,6 +105,7 @@ pub async fn path(
 ) -> Result<PathReply> {
     let (question, plan) = prove(queries, Class::Path, tree, leaf, query, format, trace).await?;
     let (link, visit) = (question.leaf.link, Visit::of(&question, query, &plan.steps));
+    let recorder = Recorder::new(&question, &plan.steps);
     let mut pipeline = Pipeline::new(&question, plan.steps);
     let is_loaded = pipeline.preload(PRELOAD).await?;
 
@@ -116,7 +124,7 @@ pub async fn path(
     Ok(PathReply {
         summary,
         tags,
-        body: reply::body(question, pipeline, visit, is_queued.clone()),
+        body: reply::body(question, pipeline, recorder, visit, is_queued.clone()),
         later_cost,
         is_queued,
     })

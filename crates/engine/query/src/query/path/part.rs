@@ -37,10 +37,9 @@ pub enum PartKey {
         nodes: PathRange,
         shape: Shape,
     },
-    /// The same for several parts.
+    /// Holds a `Segment`.
     Segment {
         tree: u64,
-        above: Option<NodeId>,
         last: NodeId,
         shape: Shape,
     },

@@ -123,7 +123,7 @@ impl Pipeline {
         }
     }
 
-    /// Replaces a step that is forgotten, or whose span or page cannot be used. Its ids were proven, and never change.
+    /// Replaces a step that is forgotten, or whose span, page or segment cannot be used. Its ids were proven, and never change.
     #[boxed]
     async fn resolve_again(&mut self, position: usize) -> Result<()> {
         let (Step { depths, source }, allowance) = (self.steps[position].clone(), Allowance::admitted());

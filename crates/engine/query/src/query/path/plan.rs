@@ -38,16 +38,23 @@ pub struct Plan {
 pub async fn plan(question: &Arc<Question>, depths: Range<u32>, last: u32) -> Result<Plan> {
     let matching_only = question.selector.matching_only;
     let first = if matching_only { depths.start } else { depths.start.max(depths.end.saturating_sub(last)) };
-    let (segments, cached) =
-        if first == 0 { segments::cached(question, depths.end) } else { Default::default() };
-    let first = cached.map_or(first, |last| last.depth + 1);
+    let may_have_segments = first == 0 && question.may_have_segments();
+    let segments_to = |last| may_have_segments.then(|| segments::up_from(question, last)).flatten();
+    let in_tower = question.segment_ends.iter().rev().filter(|link| link.depth + 1 < depths.end);
+    let mut segments = in_tower.copied().find_map(segments_to).unwrap_or_default();
+    let mut first = segments.first().map_or(first, |last| last.depths.end);
+    let has_segments = |last| segments_to(last).is_some();
     let (mut plan, mut end, mut joint) = (Plan::default(), depths.end, None::<NodeId>);
     let (mut stretch, mut longest) = (last.saturating_mul(FIRST_STRETCH), LONGEST_STRETCH);
     let prefetch = Prefetch::new(question);
     while first < end && plan.rows < last as usize {
         let depths = first.max(end.saturating_sub(stretch.min(longest)))..end;
         let allowance = Allowance::new(&question.admission, 1, depths.len());
-        let path = Path { prefetch: Some(&prefetch), ..question.path(&allowance) };
+        let path = Path {
+            prefetch: Some(&prefetch),
+            may_end_below: Some(&has_segments),
+            ..question.path(&allowance)
+        };
         let pieces = match path.resolve(depths.clone(), &question.trace).await {
             Err(error) if error.code == Code::TooLarge && longest == LONGEST_STRETCH => {
                 question.admission.outgrow().await;
@@ -65,13 +72,17 @@ pub async fn plan(question: &Arc<Question>, depths: Range<u32>, last: u32) -> Re
         joint = depths.start.checked_sub(1).and_then(|above| pieces.first()?.id_at(above));
         plan.add_above(question, pieces, last as usize).await?;
         (end, stretch) = (depths.start, stretch.saturating_mul(STRETCH_GROWTH));
+        let above = joint.filter(|_| first < end).map(|id| Link { depth: end - 1, id });
+        if let Some(longer) = above.and_then(segments_to) {
+            (segments, first) = (longer, end);
+        }
     }
-    if let Some(last) = cached {
+    if let Some(last) = segments.first().and_then(Step::last) {
         if joint != Some(last.id) {
             return Err(broken_links(last.id));
         }
         plan.rows += first as usize;
-        plan.steps.extend(segments.into_iter().rev());
+        plan.steps.extend(segments);
     }
     plan.steps.reverse();
     Ok(plan)

@@ -12,6 +12,7 @@ use rootline_protocol::{Format, Keys, Result, Rows};
 
 use super::Question;
 use super::part::{Encoded, PartKey, PathRange, Shape};
+use super::segments;
 use super::step::{Source, Stay, Step};
 use crate::admission::Permit;
 use crate::base::Trace;
@@ -83,7 +84,7 @@ impl Recipe {
             Ingredient { group, stored, columns }
         };
         recipe.made_of = match &step.source {
-            Source::Segment(encoded) => MadeOf::Whole(Some(Encoded::clone(encoded))),
+            Source::Segment { last, .. } => MadeOf::Whole(segments::part(question, step.depths.start, *last)),
             _ if has_columns => MadeOf::Columns(Group::ALL.map(find).into()),
             _ => MadeOf::Whole(cache.get(&recipe.key()).as_deref().cloned()),
         };
@@ -125,7 +126,8 @@ impl Recipe {
                 }
                 Source::Span(span) => self.span_needs(span).stored_bytes(),
                 Source::Stays { bytes, .. } | Source::Pages { bytes, .. } => *bytes,
-                Source::Segment(_) | Source::Forgotten { .. } => unreachable!("neither is loaded"),
+                Source::Segment { .. } => 0,
+                Source::Forgotten { .. } => unreachable!("it is not loaded"),
             }
     }
 
@@ -144,7 +146,8 @@ impl Recipe {
             Source::Stays { bytes, .. } | Source::Pages { bytes, .. } => {
                 COPIES * bytes + ROW_BYTES * self.step.depths.len()
             }
-            Source::Segment(_) | Source::Forgotten { .. } => unreachable!("neither is encoded"),
+            Source::Segment { .. } => 0,
+            Source::Forgotten { .. } => unreachable!("it is not encoded"),
         }
     }
 
@@ -285,7 +288,7 @@ impl Recipe {
             Source::Span(span) => span.name.id,
             Source::Stays { stays, .. } => stays[stays.len() - 1].last_id(),
             Source::Pages { chains, .. } => chains[chains.len() - 1].last_id,
-            Source::Segment(_) | Source::Forgotten { .. } => unreachable!("neither is looked up"),
+            Source::Segment { .. } | Source::Forgotten { .. } => unreachable!("neither is looked up"),
         };
         PathRange {
             tree: self.question.tree.id,

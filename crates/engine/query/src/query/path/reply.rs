@@ -2,7 +2,8 @@
 //!
 //! What has been handed over cannot be taken back, so it is small copies, or whole parts only while there
 //! is spare memory. Everything else can be made again. A client that falls behind therefore gives it all up
-//! as soon as memory is short, and holds nothing that another query needs.
+//! as soon as memory is short, and holds nothing that another query needs. It keeps only a segment that it has begun,
+//! since that could not be made again with the same bytes.
 //!
 //! Whoever polls the body also runs the [`Sender`], so parts that are at hand cost no change of task.
 
@@ -28,6 +29,7 @@ use super::homes::Visit;
 use super::part::{Encoded, Part};
 use super::pipeline::Pipeline;
 use super::segments::Recorder;
+use super::step::Source;
 use crate::admission::{Need, Permit};
 use crate::base::contained;
 use crate::query::across::Chunks;
@@ -43,6 +45,7 @@ type Message = Result<Option<Vec<Bytes>>>;
 pub(super) fn body(
     question: Arc<Question>,
     pipeline: Pipeline,
+    recorder: Option<Recorder>,
     visit: Option<Visit>,
     is_queued: Arc<AtomicBool>,
 ) -> BoxStream<'static, Result<Bytes>> {
@@ -57,7 +60,7 @@ pub(super) fn body(
             part: None,
             slack: SLACK,
             is_queued,
-            recorder: Some(Recorder::default()),
+            recorder,
         };
         let outcome = tokio::select! {
             biased;
@@ -275,8 +278,10 @@ impl Sender {
         if admission.leave() || is_short(Need::Read) || is_short(Need::Encode) {
             self.pipeline.forget_later_steps();
             self.recorder = None;
-            if let Some(Current::Held(part)) = &self.part {
-                self.part = Some(Current::Dropped(hash_of(&part.encoded)));
+            let Some(Current::Held(part)) = &mut self.part else { return };
+            match self.pipeline.first_step().source {
+                Source::Segment { .. } => part._memory = (None, None),
+                _ => self.part = Some(Current::Dropped(hash_of(&part.encoded))),
             }
         }
     }

@@ -8,13 +8,12 @@ use rootline_protocol::{NodeId, Rows};
 use smallvec::SmallVec;
 
 use super::Question;
-use super::part::Encoded;
 use crate::catalog::Tree;
 use crate::query::block::StoredBlock;
 use crate::query::piece::{Nodes, Piece};
 use crate::runs::read::PagePlace;
 use crate::runs::span::Span;
-use crate::skiptree::{IdRuns, STORED_LEVELS};
+use crate::skiptree::{IdRuns, Link, STORED_LEVELS};
 
 /// A step's blocks decode to about this many times the usual block...
 const STEP_BLOCKS: usize = 16;
@@ -31,7 +30,11 @@ pub struct Step {
 
 #[derive(Clone)]
 pub enum Source {
-    Segment(Arc<Encoded>),
+    /// It was in the cache when the step was made.
+    Segment {
+        last: NodeId,
+        bytes: usize,
+    },
     Span(Arc<Span>),
     Stays {
         stays: Arc<[Stay]>,
@@ -176,15 +179,27 @@ impl Step {
         steps
     }
 
+    /// Its last node, if that takes no decoding.
+    pub fn last(&self) -> Option<Link> {
+        let id = match &self.source {
+            Source::Segment { last, .. } => *last,
+            Source::Span(span) if span.head.depths().end == self.depths.end => span.name.id,
+            Source::Stays { stays, .. } => stays.last()?.last_id(),
+            Source::Pages { chains, .. } => chains.last()?.last_id,
+            Source::Span(_) | Source::Forgotten { .. } => return None,
+        };
+        Some(Link { depth: self.depths.end - 1, id })
+    }
+
     /// About the most that its rows take.
     pub fn decoded_bytes(&self) -> usize {
         let rows = Rows::ROW_BYTES * self.depths.len();
         match &self.source {
-            Source::Segment(encoded) => rows + encoded.byte_len(),
             Source::Span(span) => span.head.contents.bytes + Rows::ROW_BYTES * span.head.depths().len(),
-            Source::Stays { bytes, .. } | Source::Pages { bytes, .. } | Source::Forgotten { bytes } => {
-                rows + bytes
-            }
+            Source::Segment { bytes, .. }
+            | Source::Stays { bytes, .. }
+            | Source::Pages { bytes, .. }
+            | Source::Forgotten { bytes } => rows + bytes,
         }
     }
 
@@ -193,17 +208,19 @@ impl Step {
         let stay_bytes = |stay: &Stay| size_of::<Stay>() + size_of_val(&stay.ids.0[..]);
         size_of::<Step>()
             + match &self.source {
-                Source::Segment(encoded) => encoded.byte_len(),
                 Source::Span(span) => span.head.memory_bytes(),
                 Source::Stays { stays, .. } => stays.iter().map(stay_bytes).sum(),
                 Source::Pages { chains, .. } => size_of_val(&chains[..]),
-                Source::Forgotten { .. } => 0,
+                Source::Segment { .. } | Source::Forgotten { .. } => 0,
             }
     }
 
     /// Adds only this step's depths to `steps`. Neighbours are joined until they stand for `most_bytes`.
     pub fn forget_into(self, steps: &mut Vec<Step>, most_bytes: usize) {
-        let more = if let Source::Forgotten { bytes } = self.source { bytes } else { self.memory_bytes() };
+        let more = match self.source {
+            Source::Segment { bytes, .. } | Source::Forgotten { bytes } => bytes,
+            _ => self.memory_bytes(),
+        };
         match steps.last_mut() {
             Some(Step { depths, source: Source::Forgotten { bytes } })
                 if *bytes + more <= most_bytes
