@@ -12,6 +12,7 @@ use rootline_protocol::Role;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle, Runtime};
 
+use crate::core_times::CoreTimes;
 use crate::scan_priority;
 use crate::store::Striped;
 
@@ -70,7 +71,7 @@ pub fn most_cores() -> usize {
 }
 
 pub fn environment(store: Striped, peers: impl Peers + 'static) -> Environment {
-    let host = Arc::new(Machine { io: Handle::current(), cores: cores() as u32, stolen: Stolen::default() });
+    let host = Arc::new(Machine { io: Handle::current(), cores: cores() as u32, stolen: Mutex::default() });
     Environment {
         stripes: store.count(),
         store: Arc::new(store),
@@ -83,7 +84,8 @@ pub fn environment(store: Striped, peers: impl Peers + 'static) -> Environment {
 struct Machine {
     io: Handle,
     cores: u32,
-    stolen: Stolen,
+    /// From each core. It never goes back, although a node with no files left reads nothing.
+    stolen: Mutex<Duration>,
 }
 
 impl Host for Machine {
@@ -125,7 +127,14 @@ impl Host for Machine {
 
     fn busy_time(&self) -> Duration {
         let used = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
-        used / self.cores + self.stolen.read(&std::fs::read_to_string("/proc/stat").unwrap_or_default())
+        let read = CoreTimes::read().map(|times| times.stolen / times.cores);
+        let mut stolen = self.stolen.lock();
+        *stolen = read.unwrap_or_default().max(*stolen);
+        used / self.cores + *stolen
+    }
+
+    fn idle_time(&self) -> Option<Duration> {
+        Some(CoreTimes::read()?.idle)
     }
 
     fn time_asleep(&self) -> Duration {
@@ -147,33 +156,4 @@ fn time_since_boot() -> Duration {
     #[cfg(not(target_os = "linux"))]
     let clock = ClockId::Monotonic;
     Duration::try_from(clock_gettime(clock)).unwrap_or_default()
-}
-
-/// The time for which a virtual machine's cores had work while its host ran others. A node that loses much of it
-/// is full although it uses little.
-#[derive(Default)]
-struct Stolen(Mutex<Duration>);
-
-impl Stolen {
-    /// Never goes back, although a node with no files left reads nothing.
-    fn read(&self, proc_stat: &str) -> Duration {
-        let mut most = self.0.lock();
-        *most = stolen_from_each_core(proc_stat).unwrap_or_default().max(*most);
-        *most
-    }
-}
-
-fn stolen_from_each_core(proc_stat: &str) -> Option<Duration> {
-    let mut rows = proc_stat.lines().take_while(|line| line.starts_with("cpu"));
-    let hundredths: u64 = rows.next()?.split_whitespace().nth(8)?.parse().ok()?;
-    Duration::from_millis(10 * hundredths).checked_div(rows.count() as u32)
-}
-
-#[test]
-fn stolen_time_is_the_mean_of_all_cores_and_outlasts_a_failed_read() {
-    let stat =
-        "cpu  9 1 8 70 2 0 3 600 5 0\ncpu0 4 1 4 35 1 0 1 500 5 0\ncpu1 5 0 4 35 1 0 2 100 0 0\nintr 7 0\n";
-    assert_eq!(stolen_from_each_core(stat), Some(Duration::from_secs(3)));
-    let stolen = Stolen::default();
-    assert_eq!([stat, ""].map(|stat| stolen.read(stat)), [Duration::from_secs(3); 2]);
 }

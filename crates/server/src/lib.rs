@@ -6,6 +6,7 @@
 
 mod admission;
 mod backup;
+mod core_times;
 mod each_tree;
 mod health;
 mod host;

@@ -88,6 +88,10 @@ pub trait Host: Send + Sync {
     fn busy_time(&self) -> Duration {
         Duration::ZERO
     }
+    /// The idle time of all the cores that this process may run on, if that is known.
+    fn idle_time(&self) -> Option<Duration> {
+        None
+    }
 }
 
 /// Work on fewer bytes than this costs less than handing it to another thread.

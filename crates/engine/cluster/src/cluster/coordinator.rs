@@ -184,7 +184,7 @@ impl Coordinator {
             is_leaving: watch.plan() != Plan::Stay,
             is_behind: is_behind(watch),
             partitions: watch.partitions(),
-            busy: watch.report.as_ref().map_or(0.0, |report| report.busy),
+            busy: watch.report.as_ref().map_or(0.0, |report| report.busy.all),
         }));
         let reports = || self.detector.all().filter(|watch| watch.answers()).flat_map(|watch| &watch.report);
         // Commits pass one slow store by, but a takeover waits for the one that has its manifest.

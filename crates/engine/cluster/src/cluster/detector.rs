@@ -34,7 +34,7 @@ const COMMITS_EXCUSE_FOR: Duration = STEADY_AFTER.saturating_mul(3);
 const SLOW_COPY: Duration = percent(PROMPT, 50);
 /// Two owners' slots differ by up to this much on the same store.
 const NOISE: Duration = percent(PROMPT, 10);
-/// A process that uses this share of its cores has no room: the kernel needs the rest.
+/// A node whose cores are this busy has no room: it needs the rest for bursts.
 pub const FULL: f64 = 0.75;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -256,9 +256,9 @@ impl Watch {
     fn late_unless_needed(&self, peers: &[&Watch]) -> Health {
         // Its own load may be what slows it. A little does not count.
         let reports = peers.iter().filter(|peer| peer.is_serving).filter_map(|peer| peer.report.as_ref());
-        let room: f64 = reports.map(|report| (FULL - report.busy).max(0.0)).sum();
+        let room: f64 = reports.map(|report| (FULL - report.busy.all).max(0.0)).sum();
         // guard room-for-the-work: `.max(FULL / 2.0)` -> `+ 100.0`
-        let fits = self.report.as_ref().is_none_or(|report| report.busy < room.max(FULL / 2.0));
+        let fits = self.report.as_ref().is_none_or(|report| report.busy.own < room.max(FULL / 2.0));
         if fits && most(peers, |peer| peer.pulse.is_prompt()) { Health::Late } else { Health::Doubtful }
     }
 

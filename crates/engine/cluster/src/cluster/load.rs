@@ -6,10 +6,10 @@ use std::time::Duration;
 use itertools::Itertools;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
 
 use super::stuck::Outcome;
 use super::timing::PROMPT;
+use crate::base::{CpuTimes, CpuUse};
 use crate::format::names::PartitionKey;
 
 pub const WINDOW: Duration = Duration::from_secs(5);
@@ -25,7 +25,7 @@ const MOST_LATE: f32 = 0.05;
 /// One node's last window. Work is in any unit that all nodes share, for each second.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Load {
-    /// The share of its cores that it used.
+    /// The share of its cores that was not free.
     pub busy: f64,
     pub work: f64,
     pub largest: Vec<(PartitionKey, f64)>,
@@ -67,40 +67,35 @@ impl Pace {
     }
 }
 
-/// The share of its cores that a process has used in the last second or so.
+/// A node's cores in the last second or so.
 pub struct Busy {
-    share: f64,
-    read: (Instant, Duration),
+    recent: CpuUse,
+    read: CpuTimes,
 }
 
 impl Busy {
-    pub fn new(busy_time: Duration) -> Self {
-        Busy { share: 0.0, read: (Instant::now(), busy_time) }
+    pub fn new(times: CpuTimes) -> Self {
+        Busy { recent: CpuUse::default(), read: times }
     }
 
-    pub fn read(&mut self, busy_time: Duration) -> f64 {
-        let (then, before) = std::mem::replace(&mut self.read, (Instant::now(), busy_time));
-        let (used, elapsed) = (busy_time.saturating_sub(before).as_secs_f64(), then.elapsed().as_secs_f64());
-        self.share = (self.share + used) / (1.0 + elapsed);
-        self.share
+    pub fn read(&mut self, times: CpuTimes) -> CpuUse {
+        let before = std::mem::replace(&mut self.read, times);
+        let (new, elapsed) = (times.since(&before), (times.at - before.at).as_secs_f64());
+        let smooth = |old: f64, new: f64| (old + new * elapsed) / (1.0 + elapsed);
+        self.recent = CpuUse { own: smooth(self.recent.own, new.own), all: smooth(self.recent.all, new.all) };
+        self.recent
     }
 }
 
 pub struct Meter {
-    began: Instant,
-    busy_before: Duration,
+    began: CpuTimes,
     work: FxHashMap<PartitionKey, u64>,
     last: Load,
 }
 
 impl Meter {
-    pub fn new(busy_time: Duration) -> Self {
-        Meter {
-            began: Instant::now(),
-            busy_before: busy_time,
-            work: FxHashMap::default(),
-            last: Load::default(),
-        }
+    pub fn new(began: CpuTimes) -> Self {
+        Meter { began, work: FxHashMap::default(), last: Load::default() }
     }
 
     pub fn add(&mut self, partition: PartitionKey, work: u64) {
@@ -108,15 +103,15 @@ impl Meter {
     }
 
     /// The last whole window.
-    pub fn read(&mut self, busy_time: Duration) -> Load {
-        let elapsed = self.began.elapsed();
+    pub fn read(&mut self, times: CpuTimes) -> Load {
+        let elapsed = times.at - self.began.at;
         if elapsed >= WINDOW {
-            let Meter { busy_before, work, .. } = std::mem::replace(self, Meter::new(busy_time));
+            let Meter { began, work, .. } = std::mem::replace(self, Meter::new(times));
             let rate = |work: u64| work as f64 / elapsed.as_secs_f64();
             let largest =
                 work.iter().k_smallest_by_key(REPORTED_PARTITIONS, |&(key, work)| (Reverse(work), key));
             self.last = Load {
-                busy: busy_time.saturating_sub(busy_before).div_duration_f64(elapsed),
+                busy: times.since(&began).all,
                 work: rate(work.values().sum()),
                 largest: largest.map(|(&key, &work)| (key, rate(work))).collect(),
                 partitions: work.len(),

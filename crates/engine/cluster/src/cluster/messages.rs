@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::load::{Load, Pace};
 use super::turns::{Question, Turn};
+use crate::base::CpuUse;
 use crate::format::file::Extent;
 use crate::format::names::{LogId, PartitionKey};
 use crate::format::placement::Placement;
@@ -276,8 +277,8 @@ pub struct Report {
     /// The partitions whose commands keep failing, each with the owner at which they do.
     pub stuck: Vec<(PartitionKey, MemberId)>,
     pub plan: Plan,
-    /// The share of its cores that it has used in the last second or so.
-    pub busy: f64,
+    /// In the last second or so.
+    pub busy: CpuUse,
     pub load: Load,
     pub pace: Pace,
     /// What most of its slots have lately taken at least, from their cut to their first copy.

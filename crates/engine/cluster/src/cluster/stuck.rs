@@ -112,7 +112,8 @@ impl Rescues {
         // An overload and a lost store are held against the peers', by the balancer and the detector.
         let seems_well = |owner: &&&Watch| {
             let report = owner.report.as_ref();
-            owner.health == Health::Well && report.is_some_and(|it| it.busy < FULL && !it.has_failed_probes)
+            owner.health == Health::Well
+                && report.is_some_and(|it| it.busy.own < FULL && !it.has_failed_probes)
         };
         let (suspects, sound): (Vec<_>, Vec<_>) = owners
             .iter()

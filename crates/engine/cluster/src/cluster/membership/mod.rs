@@ -92,8 +92,8 @@ impl Membership {
             owner_lost: Mutex::default(),
             owners_changed: Instant::now().into(),
             state: Mutex::new(State::new()),
-            meter: Mutex::new(Meter::new(runtime.busy_time())),
-            busy: Mutex::new(Busy::new(runtime.busy_time())),
+            meter: Mutex::new(Meter::new(runtime.cpu_times())),
+            busy: Mutex::new(Busy::new(runtime.cpu_times())),
             failures: Mutex::default(),
             pace: Mutex::default(),
             has_had_work: false.into(),
@@ -351,8 +351,8 @@ impl Membership {
         // A node that cannot read the roster learns of its successor from any member.
         let is_stale = self.state.lock().learned.elapsed() > ABANDONED_AFTER;
         let any_member = is_stale.then(|| self.some_others(1, |_| true).pop()).flatten();
-        let busy_time = self.runtime().busy_time();
-        let (load, busy) = (self.meter.lock().read(busy_time), self.busy.lock().read(busy_time));
+        let times = self.runtime().cpu_times();
+        let (load, busy) = (self.meter.lock().read(times), self.busy.lock().read(times));
         let mut state = self.state.lock();
         if self.client_called.swap(false, Ordering::Relaxed) {
             state.last_client = Some(Instant::now());
