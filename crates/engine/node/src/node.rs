@@ -607,6 +607,9 @@ impl Node {
                 self.0.compactor.accept_doubt(tree, incarnation, file);
                 Ok(Reply::Done)
             }
+            Request::Progress { incarnation, job } => {
+                Ok(Reply::GetsOn(self.0.compactor.gets_on(incarnation, job)))
+            }
             Request::Runs { tree, partition } => {
                 self.0.compactor.accept_runs(tree, partition);
                 Ok(Reply::Done)

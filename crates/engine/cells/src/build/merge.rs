@@ -146,11 +146,12 @@ impl Plan<'_> {
         let largest = self.sizes().into_values().map(guess).max().unwrap_or(0);
         let part_bytes = largest.max(self.runs.len() * SHARED_PAGE_BYTES).clamp(least, most_part);
         let file_bytes = (stored + pages * INDEX_WEIGHT * size_of::<PageFence>()) / 4 * 5;
+        let file_bytes = file_bytes.clamp(least, most_file).min(usual.file_bytes);
         let rules = Rules {
             giant_nodes: usual.giant_nodes.min(most_part / forest::NODE_BYTES),
             read_bytes: usual.read_bytes.min(most_bytes / 5 / reads_at_once),
             part_bytes,
-            file_bytes: if largest > most_part { most_file } else { file_bytes.clamp(least, most_file) },
+            file_bytes: if largest > most_part { most_file } else { file_bytes },
             ..usual
         };
         let reads = stored.min(reads_at_once * rules.read_bytes);

@@ -124,6 +124,11 @@ pub enum Request {
         incarnation: u64,
         file: u64,
     },
+    /// To a compact node: is this job of the tree's levels making progress?
+    Progress {
+        incarnation: u64,
+        job: u64,
+    },
 }
 
 /// How far a node goes to find parents for another.
@@ -387,6 +392,8 @@ pub enum Reply {
     Placed(u16),
     RecentBatches(RecentBatches),
     Scan(Bytes),
+    /// The job is making progress.
+    GetsOn(bool),
 }
 
 impl Record for Call {

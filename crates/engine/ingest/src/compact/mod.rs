@@ -217,6 +217,11 @@ impl Compactor {
         self.start(Chore::Partition { tree, id: key.tree, number: key.number });
     }
 
+    /// Whether this node's job in a tree's levels is making progress.
+    pub fn gets_on(&self, tree: u64, job: u64) -> bool {
+        self.runs.gets_on(tree, job)
+    }
+
     /// Has a file of the levels checked, which another node could not read.
     pub fn accept_doubt(self: &Arc<Self>, tree: String, id: u64, file: u64) {
         if self.runs.doubt(id, file) {

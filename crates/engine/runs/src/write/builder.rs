@@ -1,6 +1,5 @@
 //! Claims a tree's jobs, and starts them. Any number of compact nodes do this side by side.
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,9 +13,11 @@ use rootline_protocol::{Result, Role};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
+use super::pace::{Pace, Steps, is_urgent, patience};
 use super::progress::needs_no_runs;
 use super::root::{Output, Rows, RunJobs, Setback};
 use super::schedule::{Schedule, due_merge, free_slots, merge_at_rest};
+use super::sharing::Sharing;
 use super::{
     behind_since_ms, history, merge, most_job_bytes, most_merge_bytes, repair, retry, rules_within,
     spine_merge, strikes, window,
@@ -25,13 +26,13 @@ use crate::base::fault::Fault;
 use crate::base::metrics::tree_label;
 use crate::base::{Budget, Trace};
 use crate::catalog::Tree;
-use crate::cluster::Membership;
+use crate::cluster::{Membership, Reply, Request};
 use crate::format::cell_runs::{RunsManifest, Work};
 use crate::format::file::Extent;
 use crate::format::jobs::Claim;
 use crate::format::manifest::Run;
 use crate::format::names::{Folder, job_of};
-use crate::jobs::{Driver, Interrupted, Outbox, Pause, Planner, Requests};
+use crate::jobs::{Driver, Interrupted, Outbox, Pause, Planner, Requests, Root};
 use crate::lsm::View;
 use crate::lsm::table::{Files, MergeTable, Writer};
 use crate::spine;
@@ -41,15 +42,22 @@ const FIRST_RUNS: usize = 16;
 /// A light tree waits so long between two windows for each tree that the node works on. So however many there are, a node
 /// sorts two of them a second.
 const WAIT_FOR_A_TREE: Duration = Duration::from_millis(500);
+/// After a window has been cut short, the next are smaller for so long. Otherwise every second one would be only a remainder.
+const CAREFUL_FOR: Duration = Duration::from_secs(300);
 const MOST_MERGES_AT_ONCE: usize = 8;
 /// So many members take a tree's jobs over from one that serves but does not finish them. With more, a job that is slow for
 /// all would pass through them all.
 const STAND_INS: usize = 2;
+/// A stand-in with nothing to do takes a merge over after the time of so many steps, even if it gets on.
+const LONGEST_MERGE: u32 = 8;
+/// Its own jobs wait to be published while it asks the holder.
+const PROGRESS_PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct Builder {
     membership: Arc<Membership>,
     outbox: Arc<Outbox>,
     memory: Arc<Budget>,
+    pace: Pace,
     /// For the one window of history that this node sorts at a time.
     turns: Arc<Semaphore>,
     /// For the one suspect that it runs at a time.
@@ -72,8 +80,9 @@ struct Shift<'a> {
     builder: &'a Builder,
     tree: &'a Arc<Tree>,
     place: history::Place,
-    /// Another member's job, which the next turn takes over.
-    overdue: Option<u64>,
+    sharing: Sharing,
+    /// When a window's later slots were last freed.
+    cut_short_at: Option<Instant>,
 }
 
 struct Survey {
@@ -89,6 +98,7 @@ impl Builder {
             membership,
             outbox,
             memory,
+            pace: Pace::default(),
             turns: Semaphore::new(1).into(),
             suspects: Semaphore::new(1).into(),
             behind: Mutex::default(),
@@ -105,6 +115,23 @@ impl Builder {
     /// Says whether that is news, for which the caller must have the tree [built](Self::build).
     pub fn doubt(&self, tree: u64, file: u64) -> bool {
         self.doubts.lock().insert((tree, file))
+    }
+
+    /// Answers [`Request::Progress`].
+    pub fn gets_on(&self, tree: u64, job: u64) -> bool {
+        self.pace.gets_on(tree, job)
+    }
+
+    /// Whether a stand-in takes over an overdue job. The holder of a merge is asked first.
+    async fn takes_over(&self, tree: &Tree, claim: &Claim<Work>, is_idle: bool) -> bool {
+        let (settings, roster) = (&tree.storage.settings, self.membership.roster());
+        let is_endless = tree.storage.runtime.age(claim.job) >= LONGEST_MERGE * patience(settings);
+        let holder = roster.serving().iter().find(|member| member.id == claim.holder);
+        let is_asked = matches!(claim.work, Work::Merge { .. }) && !(is_endless && is_idle);
+        let Some(holder) = holder.filter(|_| is_asked) else { return true };
+        let request = Request::Progress { incarnation: tree.id, job: claim.job };
+        let reply = self.membership.messenger.ask(holder, request, PROGRESS_PATIENCE).await;
+        !matches!(reply, Ok(Reply::GetsOn(true)))
     }
 
     /// Moves a tree's doubts into its manifest, and says whether it had to write.
@@ -151,7 +178,8 @@ impl Builder {
         tree.storage.store.doubt_damage_for(tree.storage.settings.damage_patience);
         let place = history::Place::new(self.turns.clone(), requests.clone());
         let driver = Driver::<RunJobs>::new(tree.clone(), None, self.outbox.clone(), requests);
-        let result = driver.run(&mut Shift { builder: self, tree, place, overdue: None }, interrupted).await;
+        let mut shift = Shift { builder: self, tree, place, sharing: Sharing::default(), cut_short_at: None };
+        let result = driver.run(&mut shift, interrupted).await;
         self.behind.lock().remove(&tree.id);
         result
     }
@@ -163,8 +191,7 @@ impl Builder {
         (fitting as usize).min(tree.storage.runtime.cores()).clamp(1, MOST_MERGES_AT_ONCE)
     }
 
-    /// The slots of the job that is to be `taken_over` count as free.
-    async fn survey(&self, tree: &Tree, taken_over: Option<u64>) -> Result<Survey> {
+    async fn survey(&self, tree: &Tree) -> Result<Survey> {
         let trace = &Trace::default();
         let (views, manifest) = tokio::try_join!(tree.manifests(), tree.runs_manifest.reload(trace))?;
         let (given_up, label) =
@@ -173,15 +200,11 @@ impl Builder {
             0 => _ = given_up.remove(&label),
             ms => _ = given_up.get_or_create(&label).set(ms as i64 / 1000),
         }
-        let mut revoked = Cow::Borrowed(&*manifest);
-        if let Some(job) = taken_over {
-            revoked.to_mut().jobs.claims.retain(|claim| claim.job != job);
-        }
         let runs = async |view: &Arc<View>| {
             if needs_no_runs(tree, &manifest, &views) {
                 return Ok((false, Vec::new()));
             }
-            let first_free = free_slots(&revoked, view.key.number.into()).start;
+            let first_free = free_slots(&manifest, view.key.number.into()).start;
             let most = if first_free < view.manifest.archive.end { FIRST_RUNS } else { usize::MAX };
             let runs = tree.partition(view.key.number).runs_from(first_free, most, trace).await?;
             Result::<_>::Ok((runs.len() == most, runs))
@@ -212,6 +235,7 @@ impl Builder {
         tree: &Arc<Tree>,
         manifest: &RunsManifest,
         claim: Claim<Work>,
+        steps: Arc<Steps>,
     ) -> impl Future<Output = Result<Output>> + use<> {
         tree.runs_manifest.install(manifest.clone());
         let (tree, manifest, memory) = (tree.clone(), manifest.clone(), self.memory.clone());
@@ -225,8 +249,11 @@ impl Builder {
                 }
                 None => (memory, None),
             };
-            let job = run(&tree, &manifest, claim.work, &memory, &writer);
-            if let Ok(output) = tree.storage.runtime.clone().contain(job.map(Ok)).await {
+            let job = run(&tree, &manifest, claim.work, &memory, &writer, &steps);
+            let output = tree.storage.runtime.clone().contain(job.map(Ok)).await;
+            let has_succeeded = matches!(&output, Ok(Ok(output)) if !matches!(output, Output::Failed { .. }));
+            steps.end.get_or_init(|| (steps.began.elapsed(), has_succeeded));
+            if let Ok(output) = output {
                 return output;
             }
             tree.storage.metrics.job_failures.inc();
@@ -242,13 +269,16 @@ async fn run(
     work: Work,
     memory: &Budget,
     writer: &Writer,
+    steps: &Steps,
 ) -> Result<Output> {
     match work {
         Work::DeleteSpans => history::delete_spans(tree, manifest.version).await.map(Output::SpansDeleted),
         Work::Window(slots) | Work::History(slots) => {
-            window::run(tree, &slots, memory, writer).await.map(Output::Window)
+            window::run(tree, &slots, memory, writer, steps).await.map(Output::Window)
         }
-        Work::Merge { inputs, cells } => merge::run(tree, manifest, (&inputs, cells), memory, writer).await,
+        Work::Merge { inputs, cells } => {
+            merge::run(tree, manifest, (&inputs, cells), memory, writer, steps).await
+        }
         Work::Rows => {
             let bytes = spine::TRUNK_JOB_BYTES.min(most_job_bytes(memory) / 2);
             let (_memory, rules) = (memory.reserve(bytes).await, rules_within(tree, memory));
@@ -277,8 +307,8 @@ impl Planner<RunJobs> for Shift<'_> {
         let Shift { builder, tree, .. } = *self;
         let (storage, settings) = (&tree.storage, &tree.storage.settings);
         driver.take_requests();
-        let taken_over = self.overdue.take();
-        let Survey { manifest, runs, is_far_behind } = builder.survey(tree, taken_over).await?;
+        let Survey { manifest, runs, is_far_behind } = builder.survey(tree).await?;
+        self.sharing.note(&manifest, &builder.pace, &storage.runtime, settings);
         if !manifest.has_begun() {
             let history = history::find(tree).await?;
             let begin = |manifest: &mut RunsManifest| {
@@ -305,18 +335,30 @@ impl Planner<RunJobs> for Shift<'_> {
         let light_interval = WAIT_FOR_A_TREE * builder.behind.lock().len() as u32;
         let has_strikes = !manifest.failing.jobs.is_empty();
         let suspect_turn = has_strikes.then(|| builder.suspects.clone().try_acquire_owned().ok()).flatten();
-        let schedule = Schedule {
+        let has_peers = roster.count(Role::Compact) > 1;
+        let race = self.sharing.race(&manifest, &builder.pace, settings);
+        let mut schedule = Schedule {
             settings,
             member: me,
             merges_at_once: builder.merges_at_once(tree),
             merge_memory: most_merge_bytes(&builder.memory),
             has_turn_for_suspect: suspect_turn.is_some(),
+            takes: [true; 2],
+            race: race.as_ref(),
+            free_bytes: if has_peers { builder.memory.free_bytes() } else { u64::MAX },
+            first_new_job: manifest.jobs.next,
             runs: &runs,
+            is_history: false,
             is_far_behind,
             window_bytes: settings.runs.window_bytes.min(most_job_bytes(&builder.memory) / window::GROWTH),
+            may_overfill: self.cut_short_at.is_none_or(|at| at.elapsed() > CAREFUL_FOR),
             light_interval: light_interval.min(settings.runs.longest_wait).max(settings.window_interval),
             now_ms: storage.runtime.unix_ms(),
         };
+        let are_free = schedule.are_free(&manifest);
+        if has_peers {
+            schedule.takes = self.sharing.takes(are_free, &builder.pace, settings);
+        }
         let lag = builder.behind.lock().get_mut(&tree.id).map(|lag| {
             lag.excused = schedule.interval(&manifest).saturating_sub(settings.window_interval);
             storage.runtime.age(lag.since_ms).saturating_sub(lag.excused)
@@ -329,7 +371,7 @@ impl Planner<RunJobs> for Shift<'_> {
             Some(_) => Builder::survey_history(tree, &manifest).await?,
             None => Vec::new(),
         };
-        let of_history = Schedule { runs: &old_runs, ..schedule };
+        let of_history = Schedule { runs: &old_runs, is_history: true, ..schedule };
         let for_history = |manifest: &RunsManifest| {
             of_history.window_of_history(manifest).or_else(|| history::deletion(manifest))
         };
@@ -360,32 +402,40 @@ impl Planner<RunJobs> for Shift<'_> {
             manifest.has_begun().then(|| schedule.next(manifest).or_else(for_history))?
         };
         let (history_turn, suspect_turn) = (Mutex::new(history_turn), Mutex::new(suspect_turn));
+        let sharing = Mutex::new(&mut self.sharing);
         let start = |manifest: &RunsManifest, claim: Claim<Work>| {
             let turn = history_turn.lock().take_if(|_| matches!(claim.work, Work::History(_)));
             let suspect =
                 suspect_turn.lock().take_if(|_| strikes::suspicion(manifest, &claim.work).is_some());
-            builder.start(tree, manifest, claim).map(|output| (output, turn, suspect).0)
+            let steps = builder.pace.begin(
+                (tree.id, claim.job),
+                RunJobs::size(manifest, &claim.work, settings),
+                settings,
+            );
+            sharing.lock().add(manifest, &claim, steps.clone());
+            builder.start(tree, manifest, claim, steps).map(|output| (output, turn, suspect).0)
         };
         let compact = roster.serving().iter().filter(|member| member.role == Role::Compact);
         let stand_ins =
             compact.map(|member| member.id).k_smallest_by_key(STAND_INS, |id| id.wrapping_sub(tree.id));
         let (others, own): (Vec<_>, Vec<_>) = stand_ins.partition(|&id| id != me);
-        if lag > Some(settings.store_deadline) && !driver.is_idle() {
+        let leaves_jobs = are_free.into_iter().zip(schedule.takes).any(|(is_free, takes)| is_free && !takes);
+        if leaves_jobs || lag > Some(settings.store_deadline) && !driver.is_idle() {
             builder.outbox.remind(tree, None, others);
         }
         driver.standing.note(&manifest);
-        // One job, and only with empty hands. So where jobs are slow for all, none begins again more than twice.
-        let stands_in = !own.is_empty() && driver.is_idle();
-        let of_builders = manifest.jobs.claims.iter().filter(|claim| {
-            claim.holder != repair::HOLDER && !matches!(claim.work, Work::Retry | Work::DeleteSpans)
+        let overdue = manifest.jobs.claims.iter().filter(|claim| {
+            let is_kept = is_urgent(&claim.work) || matches!(claim.work, Work::Retry | Work::DeleteSpans);
+            // It would sort no history beside other jobs.
+            let has_room = schedule.may_take(&manifest, &claim.work)
+                && (driver.is_idle() || !matches!(claim.work, Work::History(_)));
+            let stands_in = !own.is_empty() && claim.holder != repair::HOLDER && !is_kept && has_room;
+            stands_in && driver.is_overdue(&manifest, claim)
         });
-        let overdue = of_builders.filter(|claim| stands_in && driver.is_overdue(&manifest, claim));
-        let oldest = overdue.map(|claim| claim.job).min();
-        // The swap that revokes a window must claim its slots too, or their holder would. That needs a survey of them.
-        if oldest.is_some() && oldest != taken_over {
-            self.overdue = oldest;
-            return Ok(Some(Pause::of(Duration::ZERO)));
-        }
+        let is_idle = driver.is_idle();
+        let ask =
+            async |claim: &Claim<Work>| builder.takes_over(tree, claim, is_idle).await.then_some(claim.job);
+        let oldest = join_all(overdue.map(ask).collect_vec()).await.into_iter().flatten().min();
         let is_awaited = |claim: &Claim<Work>| Some(claim.job) == oldest;
         if let Some(swapped) = driver.update(&manifest, is_awaited, next, start).await? {
             if schedule.has_work(&swapped) || history::has_work(&swapped) {
@@ -396,6 +446,12 @@ impl Planner<RunJobs> for Shift<'_> {
             tree.runs_manifest.install(swapped.clone());
             // guard published-runs-are-looked-for: if $ && false
             if builder.doubt_published(tree, &manifest, &swapped).await {
+                return Ok(Some(Pause::of(Duration::ZERO)));
+            }
+            // A window that was cut short has freed slots which the survey lacks.
+            let is_freed = |number| free_slots(&swapped, number).start < free_slots(&manifest, number).start;
+            if (0..runs.len()).any(is_freed) {
+                self.cut_short_at = Some(Instant::now());
                 return Ok(Some(Pause::of(Duration::ZERO)));
             }
         }

@@ -10,7 +10,9 @@ use futures::{StreamExt, stream};
 use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::{Error, Result};
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 
+use super::pace::Steps;
 use super::root::{Merged, Output, Setback};
 use super::{Stored, most_job_bytes, most_merge_bytes, rules_within};
 use crate::base::fault::{Fault, Outcome};
@@ -29,8 +31,13 @@ use crate::spine;
 use crate::store::{BULK_GAP_BYTES, Fetched, neighbours};
 
 const READS_IN_FLIGHT: usize = 2;
+/// A merge of windows ends a file at this size, and uploads it while it makes the next.
+const FIRST_FILE_BYTES: usize = 32 << 20;
 /// A crowd leaves thousands of promoted cells in a job, and nearly all are dead ends. Each row takes a dozen reads.
 const MOST_PROMOTED_TOPS: usize = 32;
+/// These have the time of so many steps. The rows take many rounds, and a large cell is merged at one go.
+const STEPS_FOR_ROWS: u32 = 4;
+const STEPS_FOR_A_CELL: u32 = 4;
 
 enum Failure {
     /// The number of a file that is lost or damaged.
@@ -50,11 +57,13 @@ pub async fn run(
     (inputs, cells): (&[u64], RangeInclusive<u32>),
     memory: &Budget,
     writer: &Writer,
+    steps: &Steps,
 ) -> Result<Output> {
     let (cells, rules) = (Cell(*cells.start())..=Cell(*cells.end()), rules_within(tree, memory));
     let merged = async {
-        let (merge, mut reservation) = plan(tree, manifest, (inputs, &cells), rules, memory).await?;
-        let (mut stored, mut last) = write_files(tree, merge, writer).await?;
+        let (merge, mut reservation, upload_bytes) =
+            plan(tree, manifest, (inputs, &cells), rules, memory, steps).await?;
+        let (mut stored, mut last) = write_files(tree, merge, upload_bytes, writer, steps).await?;
         let tops = worth_rows(std::mem::take(&mut last.tops), &rules);
         // The rows get the memory of the reads and of the cells.
         let row_bytes = most_job_bytes(memory) / 16;
@@ -64,7 +73,9 @@ pub async fn run(
             Ok((writer.run(made.rows).await?, made.put_off))
         };
         let (last, (rows, put_off)) =
-            try_join(Stored::upload(writer, last), rows).await.map_err(Failure::Other)?;
+            try_join(Stored::upload(writer, steps, last), steps.take(STEPS_FOR_ROWS, rows))
+                .await
+                .map_err(Failure::Other)?;
         stored.add(&last);
         Ok(Merged { stored, rows, put_off })
     };
@@ -93,14 +104,15 @@ fn worth_rows(tops: Vec<Link>, rules: &Rules) -> Vec<Link> {
     high.into_iter().chain(promoted.into_iter().k_largest(MOST_PROMOTED_TOPS)).collect()
 }
 
-/// Also reserves the memory that the merge keeps to.
+/// Also reserves the memory that the merge keeps to. That may have room for a file of so many bytes that is on its way.
 async fn plan(
     tree: &Tree,
     manifest: &RunsManifest,
     (inputs, cells): (&[u64], &RangeInclusive<Cell>),
     usual: Rules,
     memory: &Budget,
-) -> Result<(Merge, Reservation), Failure> {
+    steps: &Steps,
+) -> Result<(Merge, Reservation, usize), Failure> {
     let merged = manifest.runs.iter().filter(|run| inputs.contains(&run.id())).collect_vec();
     let tier = merged.iter().map(|run| run.tier).max().unwrap_or(0);
     let later = manifest.runs.rsplit(|run| inputs.contains(&run.id())).next().unwrap_or_default();
@@ -108,14 +120,16 @@ async fn plan(
     let seen = merged.iter().copied().chain(&later[..ahead]);
     let passed_on = seen.clone().flat_map(|run| run.files.iter().filter(|file| run.passes_on(file)));
     let partly_seen = BTreeSet::from_iter(passed_on.map(|file| Cell(*file.cells.start())));
-    let mut indexes = read_indexes(tree, seen, cells).await?;
+    let mut indexes = steps.take(1, read_indexes(tree, seen, cells)).await?;
 
     let most_bytes = most_merge_bytes(memory) as usize;
+    // Runs of higher tiers stay, and the manifest names each of their files.
+    let usual = if tier == 0 { Rules { file_bytes: FIRST_FILE_BYTES, ..usual } } else { usual };
     let fit = |plan: &Plan| plan.fit(usual, most_bytes, READS_IN_FLIGHT + 1);
     let first_plan = plan_of(&indexes, merged.len(), cells, &partly_seen);
     if tier == 0 && first_plan.has_giant(&fit(&first_plan).0) {
         let further = later.iter().take(tree.storage.settings.runs.fan_in).skip(ahead);
-        indexes.extend(read_indexes(tree, further, cells).await?);
+        indexes.extend(steps.take(1, read_indexes(tree, further, cells)).await?);
     }
     let plan = plan_of(&indexes, merged.len(), cells, &partly_seen);
     let (rules, bytes) = fit(&plan);
@@ -123,8 +137,10 @@ async fn plan(
     if bytes > 2 * most_bytes {
         return Err(Failure::TooLarge);
     }
-    let reservation = memory.reserve(memory.bytes().min(bytes as u64)).await;
-    Ok((Merge::new(&plan, rules), reservation))
+    let upload_bytes = if rules.file_bytes == FIRST_FILE_BYTES { FIRST_FILE_BYTES * 3 / 2 } else { 0 };
+    let upload_bytes = upload_bytes.min(most_bytes.saturating_sub(bytes));
+    let reservation = memory.reserve(memory.bytes().min((bytes + upload_bytes) as u64)).await;
+    Ok((Merge::new(&plan, rules), reservation, upload_bytes))
 }
 
 fn plan_of<'a>(
@@ -173,23 +189,62 @@ async fn read_indexes<'a>(
     try_join_all(reads).await
 }
 
-/// Uploads all its files but the last, which gets the tops of them all.
+/// Uploads all its files but the last, which gets the tops of them all. It goes on during an upload of up to `upload_bytes`.
 async fn write_files(
     tree: &Arc<Tree>,
-    mut merge: Merge,
+    merge: Merge,
+    upload_bytes: usize,
     writer: &Writer,
+    steps: &Steps,
 ) -> Result<(Stored, Written), Failure> {
+    let ((sender, mut files), turn) = (mpsc::unbounded_channel(), &Semaphore::new(1));
+    let uploads = Uploads { sender, turn, upload_bytes };
+    let upload = async {
+        let mut stored = Stored::default();
+        while let Some((written, _turn)) = files.recv().await {
+            stored.add(&Stored::upload(writer, steps, written).await.map_err(Failure::Other)?);
+        }
+        Ok(stored)
+    };
+    try_join(upload, make_files(tree, merge, uploads, steps)).await
+}
+
+/// One file is on its way at a time.
+struct Uploads<'a> {
+    sender: mpsc::UnboundedSender<(Written, SemaphorePermit<'a>)>,
+    turn: &'a Semaphore,
+    upload_bytes: usize,
+}
+
+impl Uploads<'_> {
+    async fn begin(&self, written: Written) {
+        let is_awaited = written.bytes.len() > self.upload_bytes;
+        let turn = self.turn.acquire().await.expect("it is never closed");
+        let _closed_on_failure = self.sender.send((written, turn)).is_err();
+        if is_awaited {
+            drop(self.turn.acquire().await);
+        }
+    }
+}
+
+/// Returns the last.
+async fn make_files(
+    tree: &Arc<Tree>,
+    mut merge: Merge,
+    uploads: Uploads<'_>,
+    steps: &Steps,
+) -> Result<Written, Failure> {
     let runtime = &tree.storage.runtime;
     let read_ahead = |reads: Vec<Vec<Address>>| {
         let start = |addresses| runtime.spawn_child(read_pages(tree.clone(), addresses));
         stream::iter(reads).map(start).buffered(READS_IN_FLIGHT)
     };
-    let (mut stored, mut tops, mut pages, mut reads) = (Stored::default(), Vec::new(), Pages::new(), None);
+    let (mut tops, mut pages, mut reads) = (Vec::new(), Pages::new(), None);
     loop {
         let at_hand = pages.clone();
         let progress;
-        (progress, merge, pages) =
-            runtime.compute(usize::MAX, move || (merge.advance(&mut pages), merge, pages)).await;
+        let advance = runtime.compute(usize::MAX, move || (merge.advance(&mut pages), merge, pages));
+        (progress, merge, pages) = steps.take(STEPS_FOR_A_CELL, advance).await;
         match progress {
             Ok(Progress::Busy) => {}
             Ok(Progress::Wants) => {
@@ -197,25 +252,24 @@ async fn write_files(
                 reads.take_if(|_| !pages.is_empty());
                 drop((at_hand, pages));
                 let expected = match &mut reads {
-                    Some(reads) => StreamExt::next(reads).await,
+                    Some(reads) => steps.take(1, StreamExt::next(reads)).await,
                     None => None,
                 };
                 pages = match expected {
                     Some(expected) => expected?,
-                    None => reads
-                        .insert(read_ahead(merge.wants(BULK_GAP_BYTES)))
-                        .next()
-                        .await
-                        .expect("it wants some")?,
+                    None => {
+                        let reads = reads.insert(read_ahead(merge.wants(BULK_GAP_BYTES)));
+                        steps.take(1, StreamExt::next(reads)).await.expect("it wants some")?
+                    }
                 };
             }
             Ok(Progress::File(mut written)) => {
                 tops.append(&mut written.tops);
-                stored.add(&Stored::upload(writer, written).await.map_err(Failure::Other)?);
+                uploads.begin(written).await;
             }
             Ok(Progress::Done(mut last)) => {
                 last.tops = tops.into_iter().chain(last.tops).unique().collect();
-                return Ok((stored, last));
+                return Ok(last);
             }
             Err(build::Failure::Damaged(address)) => {
                 return Err(judge(

@@ -6,8 +6,8 @@
 //!
 //! A `window` sorts some slots of every partition into a run. Once a tier has enough runs, the manifest lists their `merge`
 //! as `ranges` of cells, each of which is a job. `schedule` says what is due, `builder` claims and starts it, and `root` takes
-//! its output into the manifest. `retry` comes back to what could not be read, `strikes` ends jobs that keep failing, and
-//! `repair` has the changes that
+//! its output into the manifest. `pace` and `sharing` keep a slow node from holding the others up. `retry` comes back to what could
+//! not be read, `strikes` ends jobs that keep failing, and `repair` has the changes that
 //! `rootline verify --repair` makes. `history` has what an earlier release's tree needs besides.
 //!
 //! What always holds:
@@ -21,6 +21,7 @@
 mod builder;
 mod history;
 mod merge;
+mod pace;
 mod portion;
 mod progress;
 mod ranges;
@@ -28,6 +29,7 @@ pub mod repair;
 mod retry;
 mod root;
 mod schedule;
+mod sharing;
 mod spine_merge;
 mod strikes;
 mod window;
@@ -37,6 +39,7 @@ pub use progress::behind_since_ms;
 pub use retry::as_if_done;
 use rootline_protocol::Result;
 
+use self::pace::Steps;
 use crate::base::Budget;
 use crate::catalog::Tree;
 use crate::cells::Rules;
@@ -49,6 +52,9 @@ use crate::lsm::table::Writer;
 const MOST_JOB_BYTES: u64 = 3 << 30;
 /// A page takes several times its bytes while it is encoded.
 const PAGES_IN_A_JOB: u64 = 32;
+/// One that was sent twice is read back. It has one more step's time for each so many bytes.
+const STEPS_FOR_AN_UPLOAD: u32 = 2;
+const STEP_BYTES: usize = 32 << 20;
 
 /// The files that a job has uploaded.
 #[derive(Default)]
@@ -59,13 +65,17 @@ struct Stored {
 
 impl Stored {
     /// A file with no pages is not worth a request.
-    async fn upload(writer: &Writer, written: Written) -> Result<Stored> {
+    async fn upload(writer: &Writer, steps: &Steps, written: Written) -> Result<Stored> {
         let Written { bytes, index, index_at, .. } = written;
         let Some((first, last)) = index.pages.first().zip(index.pages.last()) else {
             return Ok(Stored::default());
         };
         writer.files.storage.metrics.packed_bytes.inc_by(bytes.len() as u64);
-        let (number, (cell, nodes)) = (writer.file(0, |number| (number, bytes)).await?, index.largest_cell());
+        let upload = steps.take(
+            STEPS_FOR_AN_UPLOAD + (bytes.len() / STEP_BYTES) as u32,
+            writer.file(0, |number| (number, bytes)),
+        );
+        let (number, (cell, nodes)) = (upload.await?, index.largest_cell());
         let file = CellFile { number, cells: first.first.0..=last.last.0, index_at, nodes: index.nodes() };
         Ok(Stored { files: vec![file], largest_cell: (cell.0, nodes) })
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use itertools::{Either, Itertools};
 
+use super::pace::is_urgent;
 use super::ranges::Weights;
 use super::strikes::{self, Cause};
 use super::window::MOST_TOPS;
@@ -95,6 +96,10 @@ impl Root for RunJobs {
 
     fn publish(root: &mut RunsManifest, work: &Work, output: &Output, settings: &Settings) {
         match (work, output) {
+            // A node of an earlier release has won the race, and left this claim.
+            (Work::Window(claimed), Output::Window(sorted)) if root.taken.overlaps(&Slots::of(claimed)) => {
+                discard(root, &sorted.stored.files)
+            }
             (Work::Window(claimed), Output::Window(sorted)) => {
                 let is_whole = Slots::of(&sorted.slots) == Slots::of(claimed);
                 root.last_window_ms = if is_whole { root.last_window_ms.max(sorted.began_ms) } else { 0 };
@@ -135,6 +140,9 @@ impl Root for RunJobs {
         }
         if !matches!(output, Output::Failed { .. }) {
             strikes::note_success(root, work);
+            // It has won any race. A repair makes rows for tops of its own, and runs in none.
+            let has_won = is_urgent(work) && !matches!(output, Output::Rows(rows) if rows.tops.is_empty());
+            root.jobs.revoke(|claim| has_won && claim.work == *work && claim.holder != repair::HOLDER);
         }
         follow_up(root, settings);
     }
@@ -144,14 +152,6 @@ impl Root for RunJobs {
             // guard deadly-jobs: drop
             strikes::strike(root, (claim.job, &claim.work), Cause::Vanished, settings);
             follow_up(root, settings);
-        }
-    }
-
-    /// A window that is claimed anew takes in the slots that have come since.
-    fn is_same_job(_: &RunsManifest, one: &Work, other: &Work) -> bool {
-        match (one, other) {
-            (Work::Window(one), Work::Window(other)) => Slots::of(one).overlaps(&Slots::of(other)),
-            _ => one == other,
         }
     }
 
@@ -189,6 +189,9 @@ impl Root for RunJobs {
 }
 
 fn follow_up(root: &mut RunsManifest, settings: &Settings) {
+    while let Some(at) = root.merges.iter().position(|merging| may_end(root, merging)) {
+        end_merge(root, at);
+    }
     strikes::tidy(root);
     while let Some(merging) = schedule::due_merge(root, settings) {
         root.merges.push(merging);
@@ -224,12 +227,24 @@ fn add_merged(root: &mut RunsManifest, inputs: &[u64], cells: &RangeInclusive<u3
         Stored { files: std::mem::take(&mut merging.output), largest_cell: merging.largest_cell };
     output.add(stored);
     merging.left.retain(|left| left != cells);
-    if !merging.left.is_empty() {
-        (merging.output, merging.largest_cell) = (output.files, output.largest_cell);
-        return;
-    }
+    (merging.output, merging.largest_cell) = (output.files, output.largest_cell);
+}
 
-    root.merges.remove(at);
+/// The jobs of the merge before it look ahead at its runs. A slow one would have to begin again if those were deleted.
+fn may_end(root: &RunsManifest, merging: &Merging) -> bool {
+    let before = root.runs.iter().take_while(|run| !merging.inputs.contains(&run.id())).last();
+    let looks_ahead = |other: &Merging| {
+        !other.left.is_empty()
+            && before.is_some_and(|run| other.inputs.contains(&run.id()))
+            && schedule::tier_of(root, other) == schedule::tier_of(root, merging)
+    };
+    merging.left.is_empty() && !root.merges.iter().any(looks_ahead)
+}
+
+/// Replaces its inputs with its output.
+fn end_merge(root: &mut RunsManifest, at: usize) {
+    let Merging { inputs, output: files, largest_cell, .. } = root.merges.remove(at);
+    let mut output = Stored { files, largest_cell };
     let last = root.runs.iter().rposition(|run| inputs.contains(&run.id())).expect("a merge has inputs");
     let replaced = root.runs.extract_if(.., |run| inputs.contains(&run.id())).collect_vec();
     assert_eq!(replaced.len(), inputs.len(), "a merge ends when one of its inputs is forgotten");

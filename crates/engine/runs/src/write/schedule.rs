@@ -1,23 +1,28 @@
 //! Says which runs are merged, and picks a member's next job. Does no I/O.
 
+use std::mem::discriminant;
 use std::ops::Range;
 use std::time::Duration;
 
 use itertools::Itertools;
 
+use super::pace::is_urgent;
 use super::progress::written_ms;
 use super::ranges::Weights;
-use super::{history, retry, spine_merge, strikes};
+use super::sharing::claims_of;
+use super::{history, retry, spine_merge, strikes, window};
 use crate::base::{RunSettings, Settings};
 use crate::format::cell_runs::{CellRun, Merging, RunsManifest, Slots, Work};
 use crate::format::jobs::Claim;
 use crate::format::manifest::Run;
 use crate::labels::rules_for;
 use crate::skiptree::Levels;
+use crate::spine::TRUNK_JOB_BYTES;
 
 /// Of one member in one tree.
 const WINDOWS_AT_ONCE: usize = 2;
-/// No window is cut while so many merges of windows are unfinished. It bounds the manifest, and makes all lag show in one place.
+/// No window is cut while so many merges of windows have jobs that nobody has claimed. It bounds the manifest, and makes all lag
+/// show in one place. A merge that waits only for a slow node does not count.
 const MOST_MERGES: usize = 3;
 /// From this tier on, runs that are large already are merged only once there are [`CROWDED_TIER`] times the usual number.
 const LAST_TIER: u8 = 2;
@@ -30,10 +35,11 @@ const FEW_WINDOWS: u64 = 32;
 const SMALL_CELL_BYTES: u64 = 32 << 20;
 /// Where jobs are tiny, it is no larger than so many of them.
 const SMALL_CELL_JOBS: u64 = 16;
-/// A partition's run that is older than this is cut into slices, of which a window has about so many of each partition.
-const OLD_RUN: Duration = Duration::from_secs(60);
+/// A partition's run that spans more, and is older than this, is cut into slices, of which a window has about so many of each partition.
+const LONG_RUN: Duration = Duration::from_secs(60);
 const SLICES_IN_A_WINDOW: u64 = 8;
 
+#[derive(Clone, Copy)]
 pub struct Schedule<'a> {
     pub settings: &'a Settings,
     pub member: u64,
@@ -43,15 +49,34 @@ pub struct Schedule<'a> {
     pub merge_memory: u64,
     /// Whether its node runs no suspect, and lets this tree have the next.
     pub has_turn_for_suspect: bool,
+    /// Whether it takes the jobs that are not urgent, and those that are.
+    pub takes: [bool; 2],
+    pub race: Option<&'a Race>,
+    /// Of its node's memory. The member's jobs from `first_new_job` on have not reserved theirs yet.
+    pub free_bytes: u64,
+    pub first_new_job: u64,
     /// Of each partition, from its first free slot on.
     pub runs: &'a [Vec<Run>],
+    /// They are those of an earlier release.
+    pub is_history: bool,
     /// They are only the first of many.
     pub is_far_behind: bool,
     /// The runs that make a full window.
     pub window_bytes: u64,
+    /// Whether a window may pass that with its last run. It is cut short if its nodes then take too much memory.
+    pub may_overfill: bool,
     /// The time between two windows that are not worth their requests.
     pub light_interval: Duration,
     pub now_ms: u64,
+}
+
+/// Another member's job that is late.
+pub struct Race {
+    pub work: Work,
+    /// Of the jobs that are at it.
+    pub last: u64,
+    /// It is so late that new windows wait for it.
+    pub goes_first: bool,
 }
 
 /// The free slots of one of a partition's runs.
@@ -66,29 +91,66 @@ struct Free {
 
 impl Schedule<'_> {
     pub fn next(&self, manifest: &RunsManifest) -> Option<Work> {
-        let mine = manifest.jobs.claims.iter().filter(|claim| claim.holder == self.member);
-        let windows = mine.clone().filter(|claim| window_of(claim).is_some()).count();
-        let window = (windows < WINDOWS_AT_ONCE).then(|| self.window(manifest)).flatten();
-        let merges = mine.filter(|claim| matches!(claim.work, Work::Merge { .. })).count();
-        let others = [window, rows(manifest), self.spine_merge(manifest), self.retry(manifest)];
-        let merges = (merges < self.merges_at_once).then(|| free_merges(manifest));
-        others
-            .into_iter()
-            .flatten()
-            .chain(merges.into_iter().flatten())
-            .find(|work| self.may_take(manifest, work))
+        let race = self.race.filter(|race| {
+            let claims = claims_of(manifest, &race.work).collect_vec();
+            claims.last().is_some_and(|claim| claim.job == race.last)
+                && claims.iter().all(|claim| claim.holder != self.member)
+        });
+        let race = |first| race.filter(|race| race.goes_first == first).map(|race| race.work.clone());
+        let first = [race(true), self.window(manifest), race(false), rows(manifest)];
+        let others = first.into_iter().chain([self.spine_merge(manifest), self.retry(manifest)]);
+        others.flatten().chain(free_merges(manifest)).find(|work| self.may_take(manifest, work))
     }
 
-    /// A node has one suspect at a time.
+    /// A job that waited here for its turn or for memory would be kept from the members that could begin it. But a member
+    /// with no job in this tree joins the queue for memory, or small jobs of other trees could keep a large one out for ever.
     pub fn may_take(&self, manifest: &RunsManifest, work: &Work) -> bool {
+        let mine = manifest.jobs.claims.iter().filter(|claim| claim.holder == self.member);
+        let alike = mine.clone().filter(|claim| discriminant(&claim.work) == discriminant(work)).count();
+        let most = if matches!(work, Work::Merge { .. }) { self.merges_at_once } else { WINDOWS_AT_ONCE };
+        let has_turn = alike < most || !matches!(work, Work::Merge { .. } | Work::Window(_));
+        let new = mine.clone().filter(|claim| claim.job >= self.first_new_job).map(|claim| &claim.work);
+        let bytes = new.chain([work]).map(|work| self.memory_for(work)).sum::<u64>();
+        // A node has one suspect at a time.
         let is_suspect = |work| strikes::suspicion(manifest, work).is_some();
-        let mut mine = manifest.jobs.claims.iter().filter(|claim| claim.holder == self.member);
-        !is_suspect(work) || self.has_turn_for_suspect && !mine.any(|claim| is_suspect(&claim.work))
+        let has_suspect = !self.has_turn_for_suspect || mine.clone().any(|claim| is_suspect(&claim.work));
+        self.takes[usize::from(is_urgent(work))]
+            && has_turn
+            && (bytes <= self.free_bytes || mine.clone().next().is_none())
+            && !(is_suspect(work) && has_suspect)
     }
 
-    /// Whether any member could begin a job.
+    /// About what a job reserves, if that is much.
+    fn memory_for(&self, work: &Work) -> u64 {
+        match work {
+            Work::Window(slots) => {
+                let bytes = |(runs, slots): (&Vec<Run>, &Range<u64>)| match runs.first() {
+                    _ if slots.is_empty() => 0,
+                    Some(first) if first.slots.start <= slots.start => {
+                        let is_in = |run: &&Run| run.slots.start < slots.end && slots.start < run.slots.end;
+                        runs.iter().filter(is_in).map(Run::bytes).sum()
+                    }
+                    // The survey lacks the slots that another member has claimed.
+                    _ => self.window_bytes,
+                };
+                window::first_reservation(self.runs.iter().zip(slots).map(bytes).sum(), self.merge_memory)
+            }
+            Work::Merge { .. } => (self.settings.runs.merge_bytes * 3 / 2).min(self.merge_memory),
+            Work::Rows => TRUNK_JOB_BYTES.min(self.merge_memory / 2),
+            _ => 0,
+        }
+    }
+
+    /// Whether any member could begin a window or a merge.
     pub fn has_work(&self, manifest: &RunsManifest) -> bool {
         free_merges(manifest).next().is_some() || self.window(manifest).is_some()
+    }
+
+    /// Whether any member could begin a job that is not urgent, and one that is.
+    pub fn are_free(&self, manifest: &RunsManifest) -> [bool; 2] {
+        let others = free_merges(manifest).next().or(self.spine_merge(manifest)).or(self.retry(manifest));
+        let has_history = history::has_work(manifest) || history::deletion(manifest).is_some();
+        [others.is_some() || has_history, self.window(manifest).or(rows(manifest)).is_some()]
     }
 
     /// They are small, and every lookup of a row pays for each that is left undone.
@@ -139,7 +201,8 @@ impl Schedule<'_> {
 
     fn window(&self, manifest: &RunsManifest) -> Option<Work> {
         let of_windows = manifest.merges.iter().filter(|merging| tier_of(manifest, merging) == 0);
-        if of_windows.count() >= MOST_MERGES || !self.until_window(manifest)?.is_zero() {
+        let waiting = of_windows.filter(|merging| free_jobs(manifest, merging).next().is_some());
+        if waiting.count() >= MOST_MERGES || !self.until_window(manifest)?.is_zero() {
             return None;
         }
         Some(Work::Window(self.cut(self.free(|partition| free_slots(manifest, partition)))))
@@ -155,21 +218,28 @@ impl Schedule<'_> {
     fn cut(&self, free: Vec<Free>) -> Vec<Range<u64>> {
         let (mut window, mut bytes) = (vec![0..0; self.runs.len()], 0);
         for Free { partition, slots, bytes: more, .. } in free {
-            if bytes < self.window_bytes {
-                let own = &mut window[partition];
-                *own = if own.end == 0 { slots } else { own.start..slots.end };
-                bytes += more;
+            if bytes >= self.window_bytes
+                || bytes > 0 && bytes + more > self.window_bytes && !self.may_overfill
+            {
+                break;
             }
+            let own = &mut window[partition];
+            *own = if own.end == 0 { slots } else { own.start..slots.end };
+            bytes += more;
         }
         window
     }
 
     /// A window should end at about the same time in all partitions. Otherwise a path that changes partition goes back and forth
-    /// between runs, and has no long chain in any. That is worth reading a partition's run several times, unless appends wait.
+    /// between runs, and has no long chain in any. That is worth reading a long run several times. A busy partition's runs span
+    /// only seconds, so its windows read no more when they lag.
     fn slices_of(&self, run: &Run) -> u64 {
         let slice_bytes = self.window_bytes / (SLICES_IN_A_WINDOW * self.runs.len() as u64);
-        let is_old = self.now_ms.saturating_sub(run.last_ms) > OLD_RUN.as_millis() as u64;
-        if is_old { run.bytes().div_ceil(slice_bytes.max(1)).max(1) } else { 1 }
+        let is_past =
+            |since_ms, until_ms: u64| until_ms.saturating_sub(since_ms) > LONG_RUN.as_millis() as u64;
+        let is_sliced =
+            self.is_history || is_past(run.first_ms, run.last_ms) && is_past(run.last_ms, self.now_ms);
+        if is_sliced { run.bytes().div_ceil(slice_bytes.max(1)).max(1) } else { 1 }
     }
 
     /// Of all partitions, oldest first. Each partition's are in order, with no gap.
@@ -222,13 +292,15 @@ pub fn free_slots(manifest: &RunsManifest, partition: usize) -> Range<u64> {
 /// The lowest tier goes first, since queries gain most by it.
 fn free_merges(manifest: &RunsManifest) -> impl Iterator<Item = Work> {
     let merges = manifest.merges.iter().sorted_by_key(|merging| tier_of(manifest, merging));
-    let jobs = merges.flat_map(|Merging { inputs, left, .. }| {
-        left.iter().map(|cells| Work::Merge { inputs: inputs.clone(), cells: cells.clone() })
-    });
-    jobs.filter(|work| manifest.jobs.claims.iter().all(|claim| claim.work != *work))
+    merges.flat_map(|merging| free_jobs(manifest, merging))
 }
 
-fn tier_of(manifest: &RunsManifest, merging: &Merging) -> u8 {
+fn free_jobs(manifest: &RunsManifest, Merging { inputs, left, .. }: &Merging) -> impl Iterator<Item = Work> {
+    let jobs = left.iter().map(|cells| Work::Merge { inputs: inputs.clone(), cells: cells.clone() });
+    jobs.filter(|work| claims_of(manifest, work).next().is_none())
+}
+
+pub fn tier_of(manifest: &RunsManifest, merging: &Merging) -> u8 {
     merging.inputs.iter().filter_map(|&id| Some(manifest.run(id)?.tier)).max().unwrap_or(0)
 }
 

@@ -9,14 +9,16 @@ use futures::future::try_join_all;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
+use parking_lot::Mutex;
 use rootline_macros::boxed;
 use rootline_protocol::Result;
 
+use super::pace::Steps;
 use super::portion::{Limits, Portion};
 use super::root::Sorted;
 use super::{MOST_JOB_BYTES, Stored, most_job_bytes, rules_within};
-use crate::base::Budget;
 use crate::base::fault::Outcome;
+use crate::base::{Budget, Reservation};
 use crate::catalog::Tree;
 use crate::cells::build::{Part, Window};
 use crate::format::cell_runs::Slots;
@@ -40,19 +42,37 @@ pub const MOST_TOPS: usize = 256;
 /// The memory that a job has reserved, and how much of that it has filled.
 struct Room<'a> {
     memory: &'a Budget,
-    reservations: Vec<crate::base::Reservation>,
+    reservation: Reservation,
     reserved: u64,
     filled: u64,
 }
 
+/// The same while it writes. Once all its parts are encoded, it needs only their last files.
+struct Held {
+    reservation: Reservation,
+    /// That are not encoded yet.
+    parts: usize,
+    file_bytes: u64,
+}
+
+/// For so many stored `bytes`, where a job may have `most_bytes`.
+pub fn first_reservation(bytes: u64, most_bytes: u64) -> u64 {
+    (GROWTH * bytes).clamp(most_bytes / LEAST_SHARE, most_bytes)
+}
+
 #[boxed]
-pub async fn run(tree: &Arc<Tree>, slots: &[Range<u64>], memory: &Budget, writer: &Writer) -> Result<Sorted> {
+pub async fn run(
+    tree: &Arc<Tree>,
+    slots: &[Range<u64>],
+    memory: &Budget,
+    writer: &Writer,
+    steps: &Steps,
+) -> Result<Sorted> {
     let (runtime, began_ms) = (&tree.storage.runtime, tree.storage.runtime.unix_ms());
     let (rules, most_bytes) = (rules_within(tree, memory), most_job_bytes(memory));
     let (regions, sizes) = list(tree, slots).await?;
     let least_bytes = most_bytes / LEAST_SHARE;
-    let mut room =
-        Room::reserve(memory, (GROWTH * sizes.iter().sum::<u64>()).clamp(least_bytes, most_bytes)).await;
+    let mut room = Room::reserve(memory, first_reservation(sizes.iter().sum(), most_bytes)).await;
     let read = |region: Region| {
         let (end, portion) =
             (region.slots.end, Portion::read_unless_damaged(tree.clone(), region, Limits::of(memory)));
@@ -99,12 +119,12 @@ pub async fn run(tree: &Arc<Tree>, slots: &[Range<u64>], memory: &Budget, writer
     let wanted = parts.iter().map(Part::wanted_room).max().unwrap_or(0) as u64;
     room.try_grow_to((bytes + wanted).min(room.reserved + memory.free_bytes()).min(MOST_JOB_BYTES));
     let spare = &Budget::new(room.reserved.saturating_sub(bytes).max(least_bytes));
-    let write = |part: Part| write_part(tree, part, spare, writer);
+    tracing::debug!(tree = tree.name, appended, bytes, reserved = room.reserved, "sorted a window");
+    let held = Mutex::new(Held { reservation: room.reservation, parts: parts.len(), file_bytes: 0 });
+    let write = |part: Part| write_part(tree, part, (spare, &held), writer, steps);
     let mut stored = Stored::default();
     let files: Vec<_> = stream::iter(parts).map(write).buffered(FILES_IN_FLIGHT).try_collect().await?;
     files.iter().for_each(|(file, _)| stored.add(file));
-    tracing::debug!(tree = tree.name, appended, bytes, reserved = room.reserved, "sorted a window");
-    drop(room);
     let tops = files.into_iter().flat_map(|(_, tops)| tops).sorted().rev().dedup().collect_vec();
     let tops = tops.iter().copied().step_by(tops.len().div_ceil(MOST_TOPS).max(1)).collect_vec();
     Ok(Sorted {
@@ -122,8 +142,9 @@ pub async fn run(tree: &Arc<Tree>, slots: &[Range<u64>], memory: &Budget, writer
 async fn write_part(
     tree: &Tree,
     mut part: Part,
-    spare: &Budget,
+    (spare, held): (&Budget, &Mutex<Held>),
     writer: &Writer,
+    steps: &Steps,
 ) -> Result<(Stored, Vec<Link>)> {
     let room = part.wanted_room().min(spare.bytes() as usize);
     let (_room, mut stored, mut tops) = (spare.reserve(room as u64).await, Stored::default(), Vec::new());
@@ -132,7 +153,10 @@ async fn write_part(
         (written, part) =
             tree.storage.runtime.compute(part.memory_bytes(), move || (part.next_file(room), part)).await;
         tops.append(&mut written.tops);
-        stored.add(&Stored::upload(writer, written).await?);
+        if part.is_written() {
+            held.lock().note_last_file(written.bytes.len() as u64);
+        }
+        stored.add(&Stored::upload(writer, steps, written).await?);
     }
     Ok((stored, tops))
 }
@@ -167,9 +191,18 @@ async fn list(tree: &Tree, slots: &[Range<u64>]) -> Result<(Vec<Region>, Vec<u64
     Ok((regions.into_iter().sorted_by_key(|(turn, _)| *turn).map(|(_, region)| region).collect(), bytes))
 }
 
+impl Held {
+    fn note_last_file(&mut self, bytes: u64) {
+        (self.parts, self.file_bytes) = (self.parts - 1, self.file_bytes + bytes);
+        if self.parts == 0 {
+            Budget::shrink(&mut self.reservation, self.file_bytes);
+        }
+    }
+}
+
 impl<'a> Room<'a> {
     async fn reserve(memory: &'a Budget, reserved: u64) -> Self {
-        Room { memory, reservations: vec![memory.reserve(reserved).await], reserved, filled: 0 }
+        Room { memory, reservation: memory.reserve(reserved).await, reserved, filled: 0 }
     }
 
     fn try_fill(&mut self, bytes: u64) -> bool {
@@ -181,7 +214,7 @@ impl<'a> Room<'a> {
 
     fn try_grow_to(&mut self, bytes: u64) -> bool {
         let Some(more) = self.memory.try_reserve(bytes.saturating_sub(self.reserved)) else { return false };
-        self.reservations.push(more);
+        self.reservation.merge(more);
         self.reserved = self.reserved.max(bytes);
         true
     }

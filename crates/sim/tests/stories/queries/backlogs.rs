@@ -11,7 +11,7 @@ use rootline_protocol::{Event, NodeId, Payloads, Role};
 use rootline_sim::Tree;
 use rootline_sim::layout::Object;
 use rootline_sim::workload::fall_silent;
-use rootline_sim::world::{Mishap, Trap, World};
+use rootline_sim::world::{Mishap, Request, Trap, World};
 
 use crate::cell_jobs::{manifest, watch_publishing};
 use crate::kit::*;
@@ -71,11 +71,12 @@ async fn assert_built(tree: &Tree, tips: &[NodeId]) {
 }
 
 /// The time that the levels take, and the bytes of blocks that were read.
-fn catch_up_on_slow_links(compact_nodes: usize) -> (Duration, u64) {
+fn catch_up_on_slow_links(compact_nodes: usize, further_lag_s: f64) -> (Duration, u64) {
     let found = std::sync::OnceLock::new();
     let note = &found;
     stories(0..1, |world| async move {
         let (tree, tips, stuck) = braid(&world, compact_nodes, settings(), |_| 256).await;
+        wait(further_lag_s).await;
         let builders = tree.cluster.named(|role| role == Role::Compact);
         builders.iter().for_each(|builder| world.network.links.limit(builder, Some(500_000)));
         let began = world.now();
@@ -92,11 +93,18 @@ fn catch_up_on_slow_links(compact_nodes: usize) -> (Duration, u64) {
 
 #[test]
 fn more_compact_nodes_build_a_backlog_sooner_and_read_its_blocks_no_more_often() {
-    let runs = [1, 2, 4, 8].map(catch_up_on_slow_links);
+    let runs = [1, 2, 4, 8].map(|nodes| catch_up_on_slow_links(nodes, 0.0));
     println!("{runs:?}");
     let [(_, read_alone), (by_two, _), _, (by_eight, _)] = runs;
     assert!(runs.iter().all(|&(_, read)| read < read_alone * 3 / 2), "{runs:?}");
     assert!(by_eight < by_two / 2, "{runs:?}");
+}
+
+#[test]
+fn windows_that_lag_by_minutes_read_no_more_than_others() {
+    let [(_, soon), (_, late)] = [0.0, 120.0].map(|seconds| catch_up_on_slow_links(2, seconds));
+    println!("{soon} {late}");
+    assert!(late < soon * 11 / 10, "{late} bytes against {soon}");
 }
 
 #[test]
@@ -202,8 +210,11 @@ fn a_giant_cell_of_long_branches_is_merged_whole_and_its_paths_stay_in_the_level
         let runs = manifest(&tree).runs;
         assert!(runs.iter().all(|run| !run.is_final()) && runs.iter().any(|run| run.largest_cell.1 > 2000));
         for tip in tips.into_iter().flatten() {
-            let blocks = reads_of(&cold_path(&tree, tip).await, Object::Data);
-            assert!(blocks <= 10, "{blocks} reads of blocks");
+            // How many files' indexes are read to find the leaf depends on when the log's last merges came.
+            let is_index = |read: &Request| read.range.as_ref().is_some_and(|range| range.start == 0);
+            let requests = cold_path(&tree, tip).await;
+            let blocks = requests.iter().filter(|read| read.reads(Object::Data) && !is_index(read)).count();
+            assert!(blocks <= 6, "{blocks} reads of blocks");
         }
         assert_intact(&tree).await;
     });

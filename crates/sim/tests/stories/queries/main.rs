@@ -28,6 +28,7 @@ mod renamed_bugs;
 mod repairs;
 mod segments;
 mod shortfalls;
+mod slow_builders;
 mod spread;
 mod sql;
 mod streaming;

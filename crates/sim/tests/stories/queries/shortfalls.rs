@@ -1,8 +1,5 @@
 //! Known issues of the levels. Each story asks for the right behaviour, and is expected to fail.
 
-use std::collections::BTreeSet;
-use std::sync::OnceLock;
-
 use itertools::Itertools;
 use rootline_engine::{RunSettings, Settings};
 use rootline_engine_base::format::cell_runs::Work;
@@ -17,12 +14,12 @@ use crate::cell_jobs::{key_of, manifest, spread, zigzag};
 use crate::kit::*;
 use crate::repairs::spoil;
 
-fn with_jobs_of(merge_bytes: u64) -> Settings {
+pub fn with_jobs_of(merge_bytes: u64) -> Settings {
     Settings { runs: RunSettings { merge_bytes, ..Settings::tiny().runs }, ..Settings::tiny() }
 }
 
 /// The number and the input of each job that is claimed for a merge of runs.
-fn merge_jobs(tree: &Tree) -> Vec<(u64, Vec<u64>)> {
+pub fn merge_jobs(tree: &Tree) -> Vec<(u64, Vec<u64>)> {
     let manifests = tree.world().stored(Object::RunsManifest);
     let claims = manifests.iter().flat_map(|_| manifest(tree).jobs.claims);
     let of_merges = claims.filter_map(|claim| match claim.work {
@@ -93,57 +90,6 @@ fn a_merge_of_one_large_cell_is_shared() {
         assert!(bytes > 3 << 10, "{bytes}");
         assert!(merge.left.len() > 1, "the merge has one job for {bytes} bytes");
         reads.release();
-    });
-}
-
-#[test]
-#[should_panic(expected = "a merge was begun again")]
-fn a_slow_merge_that_makes_progress_is_begun_once() {
-    story(|world| async move {
-        let (tree, mut pens) = spread(&world, with_jobs_of(1 << 30), [1, 1, 3]).await;
-        let mut jobs = BTreeSet::new();
-        // Only the first merge's node is slow. None of its requests waits for over 12 s, but a merge has several rounds.
-        let slow_down = async {
-            let mut slow = world.store.trap_all(Mishap::SlowRequest, |request| request.reads(Object::Cells));
-            let builder = slow.sprung().await.caller;
-            for _ in 0..5 {
-                for _ in 0..120 {
-                    wait(0.1).await;
-                    jobs.extend(merge_jobs(&tree));
-                }
-                slow.release();
-                slow = hold(&world, &builder, |request| request.concerns(Object::Cells));
-            }
-            slow.release();
-        };
-        tokio::join!(biased; zigzag(&tree, &mut pens, 300), slow_down);
-        assert!(!jobs.is_empty());
-        assert!(jobs.iter().map(|(_, inputs)| inputs).all_unique(), "a merge was begun again");
-    });
-}
-
-#[test]
-#[should_panic(expected = "it goes on taking jobs")]
-fn a_builder_that_has_lost_its_jobs_for_hanging_uploads_takes_no_more() {
-    story(|world| async move {
-        let (tree, mut pens) = spread(&world, Settings::tiny(), [1, 1, 3]).await;
-        let first = OnceLock::new();
-        let hanging = world.store.trap_all(Mishap::SlowRequest, move |request| {
-            request.writes(Object::Cells) && *first.get_or_init(|| request.caller.clone()) == request.caller
-        });
-        let mut write_until = async |second| {
-            while world.now().as_secs() < second {
-                zigzag(&tree, &mut pens, 1).await;
-                wait(0.5).await;
-            }
-        };
-        let early = world.store.requests_during(write_until(60)).await;
-        let later = world.store.requests_during(write_until(120)).await;
-        let builder = hanging.sprung().await.caller;
-        let is_new = |key| early.iter().all(|request| request.key != key);
-        let uploads = later.into_iter().filter(|it| it.caller == builder && it.writes(Object::Cells));
-        let files = uploads.map(|it| it.key).unique().filter(|key| is_new(key.clone())).count();
-        assert_eq!(files, 0, "it goes on taking jobs");
     });
 }
 
