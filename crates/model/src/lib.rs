@@ -8,6 +8,7 @@
 //! | `record` | the record of acknowledgements shows a loss, and a stall's repeated writes do a copy no harm |
 //! | `hand_over` | a takeover loses nothing that either owner has acknowledged |
 //! | `parents` | no child is acknowledged on a lost parent, and no orphan is merged |
+//! | `proof` | a reader sees all that counted before its call, and does not chase an owner that goes on |
 //! | `pruning` | a pass over a tree that is still written removes no ancestor of a fork |
 //!
 //! In all of them a request that was sent may land at any later time, also twice, and the store goes back at most once.
@@ -29,5 +30,6 @@ mod hand_over;
 mod look;
 mod parents;
 mod place;
+mod proof;
 mod pruning;
 mod record;

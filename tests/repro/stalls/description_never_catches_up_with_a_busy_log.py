@@ -6,15 +6,11 @@ found in the log.
 
 The promise: queries are answered beside appends, and their time does not depend on how fast the log grows.
 
-The cause: a busy owner always has a piece on its way, so `Partition::read_epoch` in crates/engine/storage/src/partition/follow.rs
-never takes its word, and seeks the log's end in the store. `Reader::find_distant_end` in log/reader.rs lists the log, probes the next
-12 places, and begins again if they all count, which a busy log does in 0.6 s. Ending that loop is not enough: `prove_end` repeats the
-whole search whenever the log or the merges have gone on meanwhile.
+The cause was a proof that began again whenever the log had gone on: see journal/bugs/proof-chases-a-busy-log.md.
 
 The right result: each description is answered within 30 s, which is what a client waits. `--control` stops the writers first.
 """
 
-# Open: description never catches up with a busy log
 # By hand: it times something, or takes much of the machine
 from rig_store import *
 

@@ -60,6 +60,7 @@ impl Plan {
                 is_like_s3: false,
                 short_pages: dice.maybe(0.3, || dice.roll(2..12)),
                 slow_keys: None,
+                slow_callers: Default::default(),
             },
             network: NetworkFaults {
                 latency_ms: dice.pick(&[1, 20]),

@@ -63,6 +63,8 @@ pub struct StoreFaults {
     /// The most keys in a page of a listing, if not S3's 1,000.
     pub short_pages: Option<usize>,
     pub slow_keys: Option<SlowKeys>,
+    /// Added to each request of a node.
+    pub slow_callers: BTreeMap<String, Duration>,
 }
 
 /// As when one of the store's shards is busy: every request for one key in so many takes longer.
@@ -254,8 +256,9 @@ impl Trip {
     }
 
     fn slowness(&self) -> Option<Duration> {
-        let slow = self.world.store.faults.lock().slow_keys?;
-        slow.include(self.request.key.as_ref()).then_some(slow.delay)
+        let faults = self.world.store.faults.lock();
+        let of_key = faults.slow_keys.filter(|slow| slow.include(self.request.key.as_ref()));
+        of_key.map(|slow| slow.delay).or(faults.slow_callers.get(&*self.request.caller).copied())
     }
 
     async fn travel(&self, from: &str, to: &str, held: bool) -> Result<()> {

@@ -187,8 +187,8 @@ pub struct Tail {
     pub end: u64,
     /// The slots of its log before this one are saved, and hold no later piece.
     pub cursor: u64,
-    /// No later piece is on its way.
-    pub is_complete: bool,
+    /// The first piece that it has not sent to the store. Those from `end` on may count already.
+    pub sent_end: u64,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

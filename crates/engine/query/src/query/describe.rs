@@ -33,11 +33,12 @@ pub async fn describe(queries: &Queries, tree: Arc<Tree>, trace: &Trace) -> Resu
         }
         _ => (false, None),
     };
+    let asked_ms = tree.storage.runtime.unix_ms();
     let (views, runs, spans) = prove_with_levels(&tree, trace).await?;
     tree.check_ties(&views, &Cut::of(&views), trace).await?;
     let (views, kinds) = kinds::count(&admission, &tree, &views, trace).await?;
-    let merge_lag_s = views.iter().map(|view| merge_lag_s(&tree, view)).fold(0.0, f64::max);
-    let pack_lag_s = lag_s(&tree, behind_since_ms(&tree, &runs, &views, trace).await?);
+    let merge_lag_s = views.iter().map(|view| lag_s(view.unmerged_since_ms(), asked_ms)).fold(0.0, f64::max);
+    let pack_lag_s = lag_s(behind_since_ms(&tree, &runs, &views, trace).await?, asked_ms);
     let tally = total(&views);
     // An append has started the time anew, even if the keeper has not noticed yet.
     let due_for =
@@ -89,6 +90,7 @@ pub fn prune_status(keep: &KeptKinds, dry_run: bool, sizes: Option<Sizes>) -> Pr
 }
 
 pub async fn status(tree: Arc<Tree>, roster: &Roster, trace: &Trace) -> Result<TreeStatus> {
+    let asked_ms = tree.storage.runtime.unix_ms();
     let status = |view: &Arc<View>| PartitionStatus {
         partition: view.key.number,
         owner: tree.keeper(roster, Role::Ingest, view.key.number).map(|keeper| keeper.url.clone()),
@@ -96,7 +98,7 @@ pub async fn status(tree: Arc<Tree>, roster: &Roster, trace: &Trace) -> Result<T
         nodes: view.tally().nodes(),
         runs: view.manifest.runs.len() as u64,
         log_slots: view.tail.len() as u64,
-        merge_lag_s: merge_lag_s(&tree, view),
+        merge_lag_s: lag_s(view.unmerged_since_ms(), asked_ms),
     };
     let (views, runs, spans) = prove_with_levels(&tree, trace).await?;
     let partitions = views.iter().map(status).collect();
@@ -109,7 +111,7 @@ pub async fn status(tree: Arc<Tree>, roster: &Roster, trace: &Trace) -> Result<T
         bytes: spans.bytes(),
         builders: Vec::new(),
     });
-    let pack_lag_s = lag_s(&tree, behind_since_ms(&tree, &runs, &views, trace).await?);
+    let pack_lag_s = lag_s(behind_since_ms(&tree, &runs, &views, trace).await?, asked_ms);
     let packer = builders(&runs, roster, |_| true).next().or(tree.keeper(roster, Role::Compact, 0));
     Ok(TreeStatus {
         partitions,
@@ -203,11 +205,7 @@ fn total(views: &[Arc<View>]) -> Tally {
     total
 }
 
-fn merge_lag_s(tree: &Tree, view: &View) -> f64 {
-    lag_s(tree, view.unmerged_since_ms())
-}
-
-/// Zero only if nothing waits.
-fn lag_s(tree: &Tree, since_ms: Option<u64>) -> f64 {
-    since_ms.map_or(0.0, |since| tree.storage.runtime.age(since).as_secs_f64().max(0.001))
+/// Zero only if nothing waits. It counts up to the call, since the manifests know nothing of the work that is done after it.
+fn lag_s(since_ms: Option<u64>, asked_ms: u64) -> f64 {
+    since_ms.map_or(0.0, |since| asked_ms.saturating_sub(since).max(1) as f64 / 1000.0)
 }

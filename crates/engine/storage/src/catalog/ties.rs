@@ -105,7 +105,12 @@ impl Tree {
             (partition.known(), |view: &View| tie.epoch != 0 && view.epoch().id == tie.epoch);
         let holds = |view: &View| is_in_epoch(view) && tie.slot < view.end();
         // Mostly the view is only older than the child's.
-        if holds(&view) || is_in_epoch(&view) && holds(&*partition.prove(trace).await?) {
+        if is_in_epoch(&view) && !holds(&view) {
+            partition.ask_owner(trace).await?;
+        }
+        if holds(&view)
+            || is_in_epoch(&view) && (holds(&partition.known()) || holds(&*partition.prove(trace).await?))
+        {
             return Ok(true);
         }
         let found = partition.despite_compaction(trace, || partition.locate(tie.parent, trace)).await?;

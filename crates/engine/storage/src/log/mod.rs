@@ -33,7 +33,7 @@ use checkpoints::Checkpoints;
 use futures::lock::OwnedMutexLockFuture;
 pub use keys::{KEYS, Keys};
 use parking_lot::Mutex;
-pub use reader::{End, Reader};
+pub use reader::{End, Reader, Search};
 use rootline_protocol::Result;
 pub use writer::{Cut, Marks, Recheck, Seat, Writer, has_changed_hands};
 

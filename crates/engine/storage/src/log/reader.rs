@@ -70,6 +70,8 @@ pub struct Reader {
     told: AtomicU64,
     read_bytes: AtomicU32,
     ends: Refresher<End>,
+    listed_ends: Refresher<End>,
+    glances: Refresher<Option<End>>,
     fences: Refresher<End>,
     /// Told when a listing or a half-written slot has shown how far the log has come.
     is_at_end: Notify,
@@ -83,7 +85,17 @@ pub struct End {
     pub is_fenced: bool,
     /// For a fence that has just taken the first two keys: the offer to the third, which says whether that has the slot.
     third_key: Shared<BoxFuture<'static, Result<bool>>>,
-    is_hole: Shared<BoxFuture<'static, Result<bool>>>,
+    /// `None` if the search itself has listed the log and read its record. A later listing would only show what has come since.
+    is_hole: Option<Shared<BoxFuture<'static, Result<bool>>>>,
+}
+
+/// How a log's end is sought.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Search {
+    /// Reads the next few places first, which is the quickest unless the log is busy.
+    Near,
+    /// Its end needs no check for a hole, which a busy log would always fail.
+    Listing,
 }
 
 #[derive(Clone)]
@@ -104,8 +116,9 @@ impl End {
     /// Whether the log goes on after all, so that this place's slot is lost or collected, or has come since.
     /// No later search stops short of what has shown that.
     pub async fn is_passed(&self, trace: &Trace) -> Result<bool> {
+        let Some(is_hole) = self.is_hole.clone() else { return Ok(false) };
         trace.count_read();
-        let (has_come, is_hole) = try_join(self.third_key.clone(), self.is_hole.clone()).await?;
+        let (has_come, is_hole) = try_join(self.third_key.clone(), is_hole).await?;
         trace.add_rounds(1);
         Ok(has_come || is_hole)
     }
@@ -122,6 +135,8 @@ impl Reader {
             told: 0.into(),
             read_bytes,
             ends: Refresher::default(),
+            listed_ends: Refresher::default(),
+            glances: Refresher::default(),
             fences: Refresher::default(),
             is_at_end: Notify::new(),
         }
@@ -185,31 +200,48 @@ impl Reader {
     }
 
     /// As of the call or later.
-    #[boxed]
     pub async fn find_end(self: &Arc<Self>, trace: &Trace) -> Result<End> {
-        self.ends
-            .fresh(self.keys.store.runtime(), trace, |trace| {
-                let reader = self.clone();
-                async move {
-                    for probes in [FIRST_PROBES, 2 * FIRST_PROBES] {
-                        if let Some(end) = reader.probe(probes, COPY_PATIENCE, &trace).await? {
-                            return Ok(end);
-                        }
+        self.seek_end(Search::Near, trace).await
+    }
+
+    /// The same, if the next few places show it.
+    #[boxed]
+    pub async fn glance_at_end(self: &Arc<Self>, trace: &Trace) -> Result<Option<End>> {
+        let reader = self.clone();
+        let glance = |trace| async move { reader.probe(FIRST_PROBES, COPY_PATIENCE, &trace).await };
+        self.glances.fresh(self.keys.store.runtime(), trace, glance).await
+    }
+
+    #[boxed]
+    async fn seek_end(self: &Arc<Self>, search: Search, trace: &Trace) -> Result<End> {
+        let (searches, probes) = match search {
+            Search::Near => (&self.ends, &[FIRST_PROBES, 2 * FIRST_PROBES][..]),
+            Search::Listing => (&self.listed_ends, &[][..]),
+        };
+        let seek = |trace| {
+            let reader = self.clone();
+            async move {
+                for &probes in probes {
+                    if let Some(end) = reader.probe(probes, COPY_PATIENCE, &trace).await? {
+                        return Ok(end);
                     }
-                    reader.find_distant_end(COPY_PATIENCE, &trace).await
                 }
-            })
-            .await
+                let end = reader.find_distant_end(COPY_PATIENCE, &trace).await?;
+                Ok(End { is_hole: end.is_hole.filter(|_| end.is_fenced), ..end })
+            }
+        };
+        searches.fresh(self.keys.store.runtime(), trace, seek).await
     }
 
     /// The same. If its last slots take a while to judge, `meanwhile` is given a place before which all slots count.
     pub async fn find_end_beside<F: Future>(
         self: &Arc<Self>,
+        search: Search,
         trace: &Trace,
         meanwhile: impl FnOnce(u64) -> F,
     ) -> Result<End> {
         let is_at_end = self.is_at_end.notified().boxed();
-        match select(self.find_end(trace), is_at_end).await {
+        match select(self.seek_end(search, trace), is_at_end).await {
             Either::Left((end, _)) => end,
             Either::Right(((), end)) => {
                 Ok(try_join(end, meanwhile(self.counted.load(SeqCst)).map(Ok)).await?.0)
@@ -294,7 +326,9 @@ impl Reader {
         self.keys.store.offer(&self.log.at(slot).path(copy), None, || ready(Ok(()))).await
     }
 
+    /// Only a fence, which has no `patience`, needs the newest place. Any other search ends where its first whole listing did.
     async fn find_distant_end(self: &Arc<Self>, patience: Duration, trace: &Trace) -> Outcome<End> {
+        let mut unlisted = u64::MAX;
         loop {
             let from = self.counted.load(SeqCst);
             let list = async |copy| self.keys.list(self.log, copy, from, PAGE_OBJECTS, &trace.fork()).await;
@@ -330,12 +364,17 @@ impl Reader {
             let end = count_whole_slots();
             let rest = listed.iter().flatten().filter(|key| key.slot >= end).collect_vec();
             let is_fenced = rest.len() == KEYS && rest.iter().all(|key| key.is_fence && key.slot == end);
-            if (rest.is_empty() || is_fenced) && listed.iter().all(|page| page.len() < PAGE_OBJECTS) {
+            let is_whole = listed.iter().all(|page| page.len() < PAGE_OBJECTS);
+            if (rest.is_empty() || is_fenced) && is_whole {
                 return Ok(self.end_at(end, is_fenced));
             }
-            let is_near =
-                listed.iter().all(|page| page.len() < PAGE_OBJECTS) || self.counted.load(SeqCst) == from;
-            if is_near && let Some(end) = self.probe(NEAR_SLOTS, patience, trace).await? {
+            // guard searches-do-not-chase: if $ && false
+            if is_whole && !patience.is_zero() {
+                unlisted = rest.iter().map(|key| key.slot + 1).fold(end, u64::max).min(unlisted);
+            }
+            let is_near = is_whole || self.counted.load(SeqCst) == from;
+            let places = unlisted.saturating_sub(self.counted.load(SeqCst)).min(NEAR_SLOTS);
+            if is_near && let Some(end) = self.probe(places, patience, trace).await? {
                 // A lost slot is no end, and a fence there would be in the way of putting it back.
                 if end.is_fenced || !self.goes_on_after(end.slot, slots).await? {
                     return Ok(end);
@@ -343,6 +382,10 @@ impl Reader {
             } else if is_near && patience.is_zero() {
                 // The writer has passed all those places since the listing, so no fence would ever be offered.
                 self.keys.halt_writer(self.log.at(self.counted.load(SeqCst))).await?;
+            }
+            let end = self.counted.load(SeqCst);
+            if end >= unlisted {
+                return Ok(self.end_at(end, false));
             }
         }
     }
@@ -376,7 +419,7 @@ impl Reader {
             slot,
             is_fenced,
             third_key: ready(Ok(false)).boxed().shared(),
-            is_hole: self.clone().is_hole(slot, is_fenced).boxed().shared(),
+            is_hole: Some(self.clone().is_hole(slot, is_fenced).boxed().shared()),
         }
     }
 

@@ -181,7 +181,7 @@ impl Partition {
         Ok(best)
     }
 
-    /// Looks in the view at hand, then in the newest slots from the owner and from the store, then in a proven view.
+    /// Looks in the view at hand, then in the owner's newest slots, and then in all that a proof brings.
     pub async fn locate(self: &Arc<Self>, id: NodeId, trace: &Trace) -> Outcome<Option<Location>> {
         self.locate_for(id, Hints::default(), trace).await
     }
@@ -200,29 +200,36 @@ impl Partition {
         }
         self.replace_stale_manifest(trace).await?;
         self.ask_owner(trace).await?;
-        if let Some(location) = self.entry_up_to(&self.known(), id, trace).await?.filter(holds) {
+        let told = self.known();
+        if let Some(location) = self.entry_up_to(&told, id, trace).await?.filter(holds) {
             return Ok(Some(location));
         }
         *self.node_sought.lock() = Some(Instant::now());
         // guard freshness-of-nodes: add `if view.end() > 0 { return Ok(None); }`
+        let [looking, proving] = [trace.fork(), trace.fork()];
+        // Only an absence needs the proof to end.
         let arrival = async {
+            let mut seen = told.end();
             loop {
-                let extended = pin!(self.extended.notified());
-                match in_tail(&self.known(), id).filter(holds) {
-                    Some(location) => return location,
-                    None => extended.await,
+                let (extended, view) = (pin!(self.extended.notified()), self.known());
+                let found = match view.manifest.floor > seen {
+                    true => self.entry_up_to(&view, id, &looking).await?,
+                    false => in_tail(&view, id),
+                };
+                if let Some(location) = found.filter(holds) {
+                    looking.add_rounds(1);
+                    return Ok(Some(location));
                 }
+                seen = view.end();
+                drop(view);
+                extended.await;
             }
         };
-        tokio::select! {
+        let view = tokio::select! {
             biased;
-            location = arrival => {
-                trace.add_rounds(1);
-                return Ok(Some(location));
-            }
-            followed = self.follow_log(trace) => drop(followed?),
+            location = arrival => return location,
+            view = self.prove(&proving) => view?,
         };
-        let view = self.prove(trace).await?;
         Ok(self.entry_up_to(&view, id, trace).await?.filter(holds))
     }
 

@@ -3,16 +3,25 @@
 //! A missing slot is the log's end, or was collected, or is lost. So a view is **proven** by reading to the end and *then*
 //! reading a manifest that still leads there. No slot is collected from its anchor on, and it names any later epoch.
 //! Beside that read, a listing shows a slot that is lost, and a receipt a manifest that has gone back.
+//!
+//! A proof needs the end only as of its call, so it never chases a log that goes on:
+//!
+//! | it goes by | and needs |
+//! |---|---|
+//! | the owner's word | the pieces that the owner had sent when it was first asked |
+//! | the next few places in the store | a listing that shows no more, or else a second reading |
+//! | a listing | the slots that it has shown |
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{join, try_join};
+use futures::future::{OptionFuture, join, try_join};
 use rootline_macros::boxed;
 use rootline_protocol::{Error, Result, Role};
 
 use super::follower::OwnersWord;
+use super::passes::Ending;
 use super::{Partition, Slot, View, unless_closed};
 use crate::base::Trace;
 use crate::base::fault::Fault;
@@ -20,11 +29,7 @@ use crate::format::epoch::{Home, LoggedEpoch};
 use crate::format::file::{Extent, Index, Prelude, SlotKind};
 use crate::format::manifest::Manifest;
 use crate::format::names::{FileName, Place};
-use crate::log::{End, Reader};
-
-/// On a busy log, a slow listing always shows slots past the end. After so many that a reading has then passed, none is made.
-/// No reading stops short of what the first has shown.
-const MOST_OVERTAKEN: usize = 2;
+use crate::log::{End, Reader, Search};
 
 /// How far this node has followed one epoch through its log.
 #[derive(Clone)]
@@ -54,8 +59,10 @@ pub struct Reached {
 enum Stop {
     /// No piece can follow in this epoch.
     Over,
-    /// By the owner's word, or in an old log.
+    /// In an old log.
     NoMoreYet,
+    /// No later piece of this epoch counted when the reading began, and no collected slot can have feigned that.
+    CaughtUp,
     LogEnds(End),
     /// In this slot, if in a log.
     Fault(Option<u64>, Fault),
@@ -81,6 +88,22 @@ impl Reached {
             return None;
         };
         Some(logged.log.at(*slot))
+    }
+
+    /// Whether a view under this later manifest has all that counted when the reading began, if it reaches the reading's end.
+    fn is_proven_by(&self, manifest: &Manifest) -> bool {
+        match (&self.why, self.home) {
+            // guard epochs-of-proofs: `manifest.log.is_open(logged.epoch.id)` -> `$ || true`
+            (Stop::CaughtUp, Home::Log(logged)) => manifest.log.is_open(logged.epoch.id),
+            _ => self.holds_under(manifest),
+        }
+    }
+
+    /// For a reading that must be made again. If the log or its merges have overtaken this one, they would the next too.
+    fn next_search(&self, last: Search) -> Search {
+        let was_open = matches!(self.why, Stop::LogEnds(End { is_fenced: false, .. }));
+        // guard second-readings-list: `was_open` -> `$ && false`
+        if was_open { Search::Listing } else { last }
     }
 
     /// Whether a reading by this later manifest would have stopped for the same reason.
@@ -110,9 +133,9 @@ impl Partition {
     /// For a merge, which loses nothing by stopping where a piece is lost, or before those that its owner has not committed.
     pub async fn prove_for_merge(self: &Arc<Self>, trace: &Trace) -> Result<Arc<View>> {
         self.replace_stale_manifest(trace).await?;
-        if let Some(OwnersWord { epoch, is_complete: false, .. }) = self.ask_owner(trace).await? {
+        if let Some(word) = self.ask_owner(trace).await?.filter(|word| word.end < word.sent_end) {
             self.reload_manifest(trace).await?;
-            if self.known().manifest.log.open().is_some_and(|open| open.epoch.id == epoch) {
+            if self.known().manifest.log.is_open(word.epoch) {
                 return unless_closed(self.known());
             }
         }
@@ -128,8 +151,10 @@ impl Partition {
     /// Takes a loss for the end.
     #[boxed]
     pub async fn prove_up_to_a_hole(self: &Arc<Self>, trace: &Trace) -> Result<Arc<View>> {
+        let mut search = Search::Near;
         loop {
-            let reached = self.follow_log(trace).await?;
+            let reached = self.follow_log(search, trace).await?;
+            search = reached.next_search(search);
             self.reload_manifest(trace).await?;
             if let Some(view) = self.view_that_reaches(&reached) {
                 return Ok(view);
@@ -139,19 +164,13 @@ impl Partition {
 
     #[boxed]
     pub(super) async fn prove_end(self: &Arc<Self>, trace: &Trace) -> Result<(Arc<View>, Reached)> {
-        let (mut suspected, mut overtaken) = (None, 0);
+        let (mut suspected, mut search) = (None, Search::Near);
         loop {
-            let reached = self.follow_log(trace).await?;
+            let reached = self.follow_log(search, trace).await?;
+            search = reached.next_search(search);
             let stop = (reached.end, reached.home, reached.slot());
-            overtaken = match suspected {
-                Some(earlier @ (_, home, _)) if home == reached.home => {
-                    overtaken + usize::from(earlier != stop)
-                }
-                _ => 0,
-            };
             let [one, other] = [trace.fork(), trace.fork()];
-            let find_loss = self.find_loss(&reached, overtaken < MOST_OVERTAKEN, &other);
-            let ((), loss) = try_join(self.reload_manifest(&one), find_loss).await?;
+            let ((), loss) = try_join(self.reload_manifest(&one), self.find_loss(&reached, &other)).await?;
             let Some(view) = self.view_that_reaches(&reached) else { continue };
             // guard holes: `!view.is_closed()` -> `false`
             match loss.filter(|_| !view.is_closed()) {
@@ -177,21 +196,24 @@ impl Partition {
         }
     }
 
-    /// Reads pieces until there is none. Proves nothing, but finds a recent node a round sooner.
+    /// Reads pieces until there is none. That alone proves nothing.
     #[boxed]
-    pub async fn follow_log(self: &Arc<Self>, trace: &Trace) -> Result<Reached> {
+    async fn follow_log(self: &Arc<Self>, search: Search, trace: &Trace) -> Result<Reached> {
         self.replace_stale_manifest(trace).await?;
         let read = |trace: Trace| {
             let partition = self.clone();
             async move {
                 // guard last-slot-of-readers: `partition.check_last_slot(&trace.fork())` -> `std::future::ready(Ok(()))`
-                let (reached, ()) =
-                    try_join(partition.read_to_end(&trace.fork()), partition.check_last_slot(&trace.fork()))
-                        .await?;
+                let (reached, ()) = try_join(
+                    partition.read_to_end(search, &trace.fork()),
+                    partition.check_last_slot(&trace.fork()),
+                )
+                .await?;
                 Ok(reached)
             }
         };
-        self.log_reads.fresh(&self.storage.runtime, trace, read).await
+        let reads = if search == Search::Near { &self.log_reads } else { &self.listed_log_reads };
+        reads.fresh(&self.storage.runtime, trace, read).await
     }
 
     /// Applies `change` to the cursor in this epoch, and returns the result.
@@ -215,17 +237,12 @@ impl Partition {
     }
 
     fn view_that_reaches(&self, reached: &Reached) -> Option<Arc<View>> {
-        let reaches = |view: &Arc<View>| reached.end <= view.end() && reached.holds_under(&view.manifest);
+        let reaches = |view: &Arc<View>| reached.end <= view.end() && reached.is_proven_by(&view.manifest);
         Some(self.known()).filter(|view| view.manifest.closed || reaches(view))
     }
 
     #[boxed]
-    async fn find_loss(
-        &self,
-        Reached { end, home, why }: &Reached,
-        lists: bool,
-        trace: &Trace,
-    ) -> Result<Option<Error>> {
+    async fn find_loss(&self, Reached { end, home, why }: &Reached, trace: &Trace) -> Result<Option<Error>> {
         if let Stop::Fault(_, fault) = why {
             return Ok(Some(self.lost(fault)));
         } else if let Home::Folder { .. } = home {
@@ -237,7 +254,7 @@ impl Partition {
             let (Stop::LogEnds(end), Home::Log(logged)) = (why, home) else { return Ok(None) };
             let missing = || self.lost(Fault::Missing(logged.log.at(end.slot).path(0).into()));
             // guard listing-for-holes: `.then(missing)` -> `$.filter(|_| false)`
-            Ok(((lists || end.is_fenced) && end.is_passed(&trace.fork()).await?).then(missing))
+            Ok(end.is_passed(&trace.fork()).await?.then(missing))
         };
         let receipt = async {
             let found = self.read_slot(*end, &trace.fork()).await?;
@@ -253,7 +270,7 @@ impl Partition {
         try_join(hole, receipt).await.map(|(hole, receipt)| hole.or(receipt))
     }
 
-    pub(super) async fn read_to_end(self: &Arc<Self>, trace: &Trace) -> Result<Reached> {
+    async fn read_to_end(self: &Arc<Self>, search: Search, trace: &Trace) -> Result<Reached> {
         loop {
             let view = self.known();
             let home = if view.is_closed() { Home::Nowhere } else { view.manifest.log.home_of(view.end()) };
@@ -270,7 +287,7 @@ impl Partition {
                     }
                 },
                 Home::Log(logged) => {
-                    let (end, why) = self.read_epoch(&logged, trace).await?;
+                    let (end, why) = self.read_epoch(&logged, search, trace).await?;
                     (end, why, logged.end.map(|end| end.piece))
                 }
             };
@@ -283,13 +300,26 @@ impl Partition {
     }
 
     #[boxed]
-    async fn read_epoch(self: &Arc<Self>, logged: &LoggedEpoch, trace: &Trace) -> Result<(u64, Stop)> {
-        match (self.ask_owner(trace).await?, logged.end) {
-            (Some(OwnersWord { epoch, end, is_complete: true }), None) if epoch == logged.epoch.id => {
-                return Ok((end, Stop::NoMoreYet));
+    async fn read_epoch(
+        self: &Arc<Self>,
+        logged: &LoggedEpoch,
+        search: Search,
+        trace: &Trace,
+    ) -> Result<(u64, Stop)> {
+        let is_about_it = |word: &OwnersWord| logged.end.is_none() && word.epoch == logged.epoch.id;
+        let mut near_end = None;
+        if let Some(first) = self.ask_owner(trace).await?.filter(is_about_it) {
+            // The store is quicker than a commit to show that a lone piece has not landed.
+            if search == Search::Near && first.sent_end == first.end + 1 {
+                near_end = self.cursor(logged, |_| {}).reader.glance_at_end(trace).await?;
             }
-            (_, Some(end)) if end.piece <= self.known().end() => return Ok((end.piece, Stop::Over)),
-            _ => {}
+            if near_end.is_none()
+                && let Some(word) = self.await_owner(first, trace).await?
+            {
+                return Ok((word.end, Stop::CaughtUp));
+            }
+        } else if let Some(end) = logged.end.filter(|end| end.piece <= self.known().end()) {
+            return Ok((end.piece, Stop::Over));
         }
         let (mut fence, is_released) = (None, self.released.notified());
         let Cursor { reader, released, .. } = self.cursor(logged, |cursor| fence = cursor.fence.take());
@@ -297,22 +327,45 @@ impl Partition {
         if next <= logged.epoch.start {
             return Ok((next, Stop::Fault(None, damaged)));
         }
-        let (until, why) = match (logged.end, released, fence) {
+        let (until, why) = match (logged.end, released, fence.or(near_end)) {
             (Some(end), ..) => (end.slot, Stop::Fault(None, damaged)),
             (None, Some(released), _) => (released, Stop::Over),
-            (None, None, Some(fence)) => (fence.slot, Stop::LogEnds(fence)),
+            (None, None, Some(end)) => (end.slot, Stop::LogEnds(end)),
             (None, None, None) => {
                 // A lookup ends as soon as its piece is there, and a killed writer often leaves half a slot behind it.
                 let read_ahead = |until| async move { self.read_pieces(logged, until, &trace.fork()).await };
                 tokio::select! {
                     biased;
-                    end = reader.find_end_beside(trace, read_ahead) => end.map(|end| (end.slot, Stop::LogEnds(end)))?,
+                    end = reader.find_end_beside(search, trace, read_ahead) => end.map(|end| (end.slot, Stop::LogEnds(end)))?,
                     // The takeover's own reading waits for this one, and the end of a log that goes on is slow to find.
                     // guard releases-end-the-search: `is_released` -> `is_released, if false`
-                    () = is_released => return self.read_epoch(logged, trace).await,
+                    () = is_released => return self.read_epoch(logged, search, trace).await,
                 }
             }
         };
+        // A merge may well pass this end while its pieces are read, so the manifest is asked at once whether it is one.
+        let is_listed =
+            search == Search::Listing && matches!(why, Stop::LogEnds(End { is_fenced: false, .. }));
+        let is_uncollected = async {
+            self.reload_manifest(&trace.fork()).await?;
+            let manifest = self.known().manifest.clone();
+            // guard anchors-of-listed-ends: `now.anchor <= until` -> `$ || true`
+            Result::<_>::Ok(manifest.log.find(logged.epoch.id).is_some_and(|now| now.anchor <= until))
+        };
+        let is_uncollected = OptionFuture::from(is_listed.then_some(is_uncollected));
+        let (read, is_uncollected) =
+            join(self.read_past_gaps(logged, until, &trace.fork()), is_uncollected).await;
+        let why = if is_uncollected.transpose()? == Some(true) { Stop::CaughtUp } else { why };
+        read.map(|(next, fault)| (next, fault.map_or(why, |(slot, fault)| Stop::Fault(Some(slot), fault))))
+    }
+
+    /// Reads the slots before `until`, and goes on behind a lost one that has held nothing of this epoch.
+    async fn read_past_gaps(
+        self: &Arc<Self>,
+        logged: &LoggedEpoch,
+        until: u64,
+        trace: &Trace,
+    ) -> Result<Ending> {
         loop {
             let (next, fault) = self.read_pieces(logged, until, trace).await;
             if let Some((lost, Fault::Missing(_) | Fault::Damaged(_))) = fault {
@@ -323,7 +376,7 @@ impl Partition {
                     continue;
                 }
             }
-            return Ok((next, fault.map_or(why, |(slot, fault)| Stop::Fault(Some(slot), fault))));
+            return Ok((next, fault));
         }
     }
 

@@ -3,7 +3,7 @@
 //! Committed pieces are as good as if they had been read. Their indexes extend the view, and a head is taken only once the view has
 //! its piece. So whatever notices that the store has gone back also covers all that owners have sent.
 //!
-//! The owner also knows where in its log the next piece may lie, and whether any is on its way. It may have been replaced, which the
+//! The owner also knows where in its log the next piece may lie, and which are on their way. It may have been replaced, which the
 //! manifest then shows. It still gives its pieces then, or every node would read them from the store when a partition moves.
 //! If it has failed, its successor gives their indexes.
 //!
@@ -20,7 +20,7 @@ use rootline_macros::boxed;
 use rootline_protocol::{Result, Role};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::continuity::TRUSTED_FOR;
 use super::follow::Cursor;
@@ -39,14 +39,17 @@ const OWNER_PATIENCE: Duration = Duration::from_millis(80);
 const SHUNNED_FOR: Duration = Duration::from_secs(3);
 /// One whose answer has come late counts as slow for this long.
 const SLOW_FOR: Duration = COMMAND_DEADLINE;
+/// An owner that commits nothing for so long has stalled. Its log then stands still, and the store soon shows its end.
+const COMMIT_PATIENCE: Duration = Duration::from_secs(1);
+const COMMIT_PAUSE: Duration = Duration::from_millis(40);
 
 /// An owner has committed the pieces of this epoch before `end`.
 #[derive(Clone, Copy)]
 pub struct OwnersWord {
     pub epoch: u64,
     pub end: u64,
-    /// No other is on its way.
-    pub is_complete: bool,
+    /// No piece from here on had left it when it was asked.
+    pub sent_end: u64,
 }
 
 struct Taken {
@@ -103,6 +106,29 @@ impl Partition {
         self.follower.calls.fresh(&self.storage.runtime, trace, call).await
     }
 
+    /// Asks again until the owner has committed all that it had sent at its `first` word. No later piece had counted by then.
+    #[boxed]
+    pub(super) async fn await_owner(
+        self: &Arc<Self>,
+        first: OwnersWord,
+        trace: &Trace,
+    ) -> Result<Option<OwnersWord>> {
+        let (began, mut moved, mut word) = (Instant::now(), Instant::now(), first);
+        while word.end < first.sent_end {
+            if moved.elapsed() > COMMIT_PATIENCE {
+                return Ok(None);
+            }
+            sleep(COMMIT_PAUSE.max(began.elapsed() / 4)).await;
+            match self.ask_owner(trace).await? {
+                Some(later) if later.epoch != first.epoch => return Ok(None),
+                Some(later) if later.end > word.end => (moved, word) = (Instant::now(), later),
+                Some(_) => {}
+                None => return Ok(None),
+            }
+        }
+        Ok(Some(word))
+    }
+
     /// If the owner has it at hand. What comes with it is cached. Lookups that come together share a call.
     #[boxed]
     pub async fn head_from_owner(
@@ -142,7 +168,7 @@ impl Partition {
         }
         // A recovery may have given up some that it has committed.
         let fits = |tail: &Tail| open.end.is_none_or(|end| tail.end <= end.piece);
-        let Some(Tail { slots, heads, end, cursor, is_complete }) =
+        let Some(Tail { slots, heads, end, cursor, sent_end }) =
             self.call_owners(&open, is_over, from, wanted).await.filter(fits)
         else {
             return Ok(NO_REPLY);
@@ -174,8 +200,8 @@ impl Partition {
                 );
             }
         }
-        // guard tail-is-no-proof: `is_complete` -> `$: true`
-        let word = OwnersWord { epoch: open.epoch.id, end, is_complete };
+        // guard tail-is-no-proof: `sent_end` -> `$: end.min($)`
+        let word = OwnersWord { epoch: open.epoch.id, end, sent_end };
         let is_whole = if wants_heads { heads.iter().all(is_in_view) } else { is_current };
         Ok(Taken { word: (is_current && !is_over).then_some(word), is_whole })
     }

@@ -59,7 +59,7 @@ pub struct Partition {
     /// A restore has given it the slots before this one.
     pub restored_end: OnceLock<u64>,
     state: Mutex<State>,
-    /// Told of each new slot.
+    /// Told of each new slot and manifest.
     pub extended: Notify,
     /// Told when a takeover here has chosen its log, and has only its opening and its swap left.
     pub opening: Notify,
@@ -68,6 +68,7 @@ pub struct Partition {
     manifest_reads: Refresher<()>,
     unwritten: Unwritten,
     log_reads: Refresher<Reached>,
+    listed_log_reads: Refresher<Reached>,
     cursor: Mutex<Option<Cursor>>,
     continuity: Continuity,
     follower: Follower,
@@ -104,6 +105,7 @@ impl Partition {
             manifest_reads: Refresher::default(),
             unwritten: Unwritten::default(),
             log_reads: Refresher::default(),
+            listed_log_reads: Refresher::default(),
             continuity: Continuity::default(),
             cursor: Mutex::default(),
             follower: Follower::default(),
@@ -200,6 +202,8 @@ impl Partition {
                 self.watch();
             }
             state.view = Arc::new(view);
+            drop(state);
+            self.extended.notify_waiters();
         }
         Ok(())
     }

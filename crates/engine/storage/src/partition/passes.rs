@@ -55,7 +55,7 @@ struct Queue {
 }
 
 /// The number of the next piece, and what has kept a reading from finding them all, after its slot.
-type Ending = (u64, Option<(u64, Fault)>);
+pub(super) type Ending = (u64, Option<(u64, Fault)>);
 /// With the start of its bytes.
 type Piece = (Arc<Slot>, Bytes);
 

@@ -159,9 +159,10 @@ impl OwnEpoch {
         if self.tenure.key.id != epoch || self.tenure.writer.has_ended() {
             return None;
         }
-        let saved = self.tenure.writer.saved();
+        let (saved, uncut) = (self.tenure.writer.saved(), self.tenure.writer.next());
         let state = self.state.lock();
-        let (end, is_complete) = (state.end, state.seats.is_empty());
+        let (end, sent_end) =
+            (state.end, state.end + state.seats.partition_point(|&seat| seat < uncut) as u64);
         let cursor = state.seats.front().map_or(saved, |&seat| seat.min(saved));
         let of_use = state
             .slots
@@ -192,7 +193,7 @@ impl OwnEpoch {
         };
         let starts = (from..end).take_while(|_| are_needed).map_while(start);
         let slots = up_to_reply_bytes(starts, |start| start.index.len());
-        Some(Tail { slots, heads, end, cursor, is_complete })
+        Some(Tail { slots, heads, end, cursor, sent_end })
     }
 }
 
@@ -259,7 +260,7 @@ impl Partition {
         let end = view.manifest.log.find(epoch)?.end?;
         let start = |number| view.start_of(epoch, number);
         let slots = up_to_reply_bytes((from..end.piece).map_while(start), |start| start.index.len());
-        Some(Tail { slots, heads: Vec::new(), end: end.piece, cursor: end.slot, is_complete: true })
+        Some(Tail { slots, heads: Vec::new(), end: end.piece, cursor: end.slot, sent_end: end.piece })
     }
 
     /// If this node writes the partition: what stands for all that it has acknowledged.

@@ -29,6 +29,7 @@ mod repairs;
 mod segments;
 mod shortfalls;
 mod slow_builders;
+mod slow_readers;
 mod spread;
 mod sql;
 mod streaming;
