@@ -27,7 +27,7 @@ def stretch_row(seconds: dict[str, Any], first: int, end: int) -> list[str | flo
     acks, queries = (seconds.get(name, [])[first:end] or [{}] for name in ["ack", "query"])
 
     def each(of: list[dict[str, float]], figure: str) -> list[float]:
-        return [second.get(figure, 0) for second in of]
+        return [second.get(figure) or 0 for second in of]
 
     return [
         f"{first} to {end}",
