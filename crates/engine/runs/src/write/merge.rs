@@ -69,8 +69,12 @@ pub async fn run(
         let row_bytes = most_job_bytes(memory) / 16;
         Budget::shrink(&mut reservation, last.bytes.len() as u64 + row_bytes);
         let rows = async {
-            let made = spine::rows_for(tree, manifest, &tops, row_bytes as usize).await?;
-            Ok((writer.run(made.rows).await?, made.put_off))
+            match spine::rows_for(tree, manifest, &tops, row_bytes as usize).await {
+                Ok(made) => Ok((writer.run(made.rows).await?, made.put_off)),
+                // A retry makes them, so the merge need not begin again.
+                Err(error) if error.is_retryable() => Ok((Default::default(), tops.clone())),
+                Err(error) => Err(error),
+            }
         };
         let (last, (rows, put_off)) =
             try_join(Stored::upload(writer, steps, last), steps.take(STEPS_FOR_ROWS, rows))

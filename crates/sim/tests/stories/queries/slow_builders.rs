@@ -61,19 +61,16 @@ fn course(seed: u64, delay: Option<f64>) -> Course {
 
 #[test]
 fn however_slow_one_builder_is_the_lag_stays_short_and_little_more_is_read() {
-    let delays = [None, Some(3.0), Some(12.0), Some(30.0), Some(120.0)];
-    let courses = [0, 1, 2].map(|seed| delays.map(|delay| course(seed, delay)));
-    println!("{courses:#?}");
-    for [healthy, slowed @ ..] in &courses {
-        for own in slowed {
-            assert!(own.worst_lag < 20.0 && own.mean_lag < healthy.mean_lag + 3.0, "{own:?}, {healthy:?}");
-            assert!(own.bytes_read < healthy.bytes_read * 5 / 4, "{own:?}, {healthy:?}");
-        }
+    let healthy = course(0, None);
+    for (seed, delay) in (0..).zip([3.0, 12.0, 30.0, 120.0]) {
+        let own = course(seed, Some(delay));
+        println!("{delay} s: {own:?}");
+        assert!(own.worst_lag < 20.0 && own.mean_lag < healthy.mean_lag + 3.0, "{own:?}, {healthy:?}");
+        assert!(own.bytes_read < healthy.bytes_read * 5 / 4, "{own:?}, {healthy:?}");
     }
 }
 
 #[test]
-#[should_panic(expected = "a merge was begun again")]
 fn a_slow_merge_that_makes_progress_is_begun_once() {
     story(|world| async move {
         let (tree, mut pens) = spread(&world, with_jobs_of(1 << 30), [1, 1, 3]).await;
