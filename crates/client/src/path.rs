@@ -184,7 +184,7 @@ impl Client {
 
 fn request(tree: &str, leaf: NodeId, query: &PathQuery, format: Format) -> Result<Request> {
     let request = on_tree(Method::GET, tree, &format!("/nodes/{leaf}/path"))?;
-    Ok(Request { accepted: format, ..request.with_query(&query.to_query_string()) })
+    Ok(Request { accepted: format, is_path: true, ..request.with_query(&query.to_query_string()) })
 }
 
 /// Checks a reply's rows against its headers and the question.

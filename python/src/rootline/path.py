@@ -111,7 +111,8 @@ class PathQuery:
         headers = {"Accept": ARROW}
         if offered:
             headers["Rootline-Held-Tags"] = ",".join(path.tag for path in offered)
-        request = Request("GET", f"{tree_path}/nodes/{self.leaf}/path", self._parameters(), headers)
+        target = f"{tree_path}/nodes/{self.leaf}/path"
+        request = Request("GET", target, self._parameters(), headers, is_path=True)
         return transport.call(request, lambda reply: self._read(reply, offered, moved))
 
     def _with_events(

@@ -14,6 +14,7 @@ from rootline.bell import sleep
 from rootline.connections import FAILURES, CannotConnect, Pool, Proof
 from rootline.hints import Hints
 from rootline.host import http, os, ssl, time
+from rootline.in_flight import PathsInFlight
 from rootline.parallel import beside_greenlets
 from rootline.responses import Response
 from rootline.waits import tls_context
@@ -43,6 +44,8 @@ class Request:
     silence_s: float = 10.0
     #: A POST that only reads.
     only_reads: bool = False
+    #: It may go to another node than the usual one, if that would answer sooner.
+    is_path: bool = False
 
     @property
     def is_question(self) -> bool:
@@ -125,6 +128,7 @@ class _Connections:
 
     given: Mapping[str, Pool]
     hints: Hints
+    paths: Mapping[str, PathsInFlight]
 
 
 class Transport:
@@ -184,7 +188,11 @@ class Transport:
         while True:
             url, pool = self._choose(route)
             try:
-                return self._send(url, pool, request, silence, read)
+                if not request.is_path:
+                    return self._send(url, pool, request, silence, read)
+                url, pool = self._quickest_for_path(url)
+                ask = partial(self._send, url, pool, request, silence, read)
+                return self._connections().paths[url].run(ask)
             except errors.RetryableError as error:
                 # Another node would only forward an append to the same busy owner.
                 is_at_owner = isinstance(error, errors.Overloaded) and url == route
@@ -243,6 +251,15 @@ class Transport:
             candidates.insert(0, (route, pool))
         return min(candidates, key=lambda node: max(self._failed_at.get(node[0], forgiven), forgiven))
 
+    def _quickest_for_path(self, usual: str) -> tuple[str, Pool]:
+        """The `usual` node, unless paths pile up there while another would answer sooner."""
+        connections, forgiven = self._connections(), time.monotonic() - SHUN_S
+        paths = connections.paths
+        sound = (url for url in paths if self._failed_at.get(url, forgiven) <= forgiven)
+        better = (url for url in sound if paths[usual].should_yield_to(paths[url]))
+        url = min(better, key=lambda url: paths[url].expected_s(), default=usual)
+        return url, connections.given[url]
+
     def _is_frozen(self, url: str, pool: Pool, seconds: float) -> bool:
         """Whether it fails a probe that the next node answers much sooner. An overload slows both alike."""
         forgiven, given = time.monotonic() - SHUN_S, self._connections().given
@@ -257,7 +274,8 @@ class Transport:
 
     def _connections(self) -> _Connections:
         if not (connections := self._by_process.get(os.getpid())):
-            connections = _Connections({url: Pool(url, self._tls) for url in self.urls}, Hints())
+            given = {url: Pool(url, self._tls) for url in self.urls}
+            connections = _Connections(given, Hints(), {url: PathsInFlight() for url in given})
             self._by_process = {os.getpid(): connections}
         return connections
 

@@ -4,6 +4,7 @@ mod connections;
 mod copy;
 mod hang_up;
 mod node;
+mod paths_in_flight;
 mod proof;
 mod reply;
 mod routing;
@@ -25,6 +26,7 @@ use tokio::time::{Instant, sleep, timeout};
 use self::connections::Pool;
 use self::hang_up::ask;
 use self::node::{Node, Rival};
+use self::paths_in_flight::Flight;
 use self::proof::{Challenge, ProvingConnector, Standing};
 use self::reply::Haste;
 pub(crate) use self::reply::Reply;
@@ -55,6 +57,8 @@ pub(crate) struct Request {
     pub body: Bytes,
     /// A node may think long about it.
     pub is_query: bool,
+    /// It may go to another node than the usual one, if that would answer sooner.
+    pub is_path: bool,
     /// If it is no query, its first attempt may be given up early.
     pub is_quick: bool,
     /// Goes to the stream's owner, if one is known.
@@ -77,6 +81,7 @@ impl Request {
             is_sql: false,
             accepted: Format::Json,
             body: Bytes::new(),
+            is_path: false,
             is_quick: true,
             follows_hint: false,
             retries_gaps: true,
@@ -205,18 +210,23 @@ impl Transport {
                     None => break,
                 }
             }
-            let (node, sent) = (self.router.choose(request.follows_hint), Instant::now());
+            let (usual, sent) = (self.router.choose(request.follows_hint), Instant::now());
+            let node =
+                if request.is_path && retries == 0 { self.router.quickest_for_path(usual) } else { usual };
+            let flight = request.is_path.then(|| node.paths.begin());
             let (haste, age) = (unused_haste.clone(), (retries > 0).then(|| started.elapsed()));
             let error =
                 match async { read(Reply { haste, ..self.send(&node, request, age).await? }).await }.await {
                     Err(error) if request.is_retried_after(&error) => error,
                     result => {
                         result.iter().for_each(|_| self.router.cluster.note_answer());
+                        flight.filter(|_| result.is_ok()).into_iter().for_each(Flight::note_answer);
                         let saved = request.ids.iter().filter(|_| result.is_ok());
                         saved.for_each(|ids| self.window.widen(ids, sent.elapsed()));
                         return Outcome { result, retries };
                     }
                 };
+            drop(flight);
             if let Some(loss) = self.find_loss(request, &error).await {
                 return Outcome { result: Err(loss), retries };
             }

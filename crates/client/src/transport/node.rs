@@ -17,6 +17,7 @@ use rootline_protocol::{Code, Result};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::connections::Pool;
+use super::paths_in_flight::PathsInFlight;
 use super::proof::{Challenge, ProvingConnector, Standing};
 
 /// The least silence before a query probes its node, and then before it probes a rival.
@@ -38,6 +39,7 @@ pub(super) struct Node {
     probing: tokio::sync::Mutex<()>,
     health: Mutex<Health>,
     pub standing: Mutex<Standing>,
+    pub paths: PathsInFlight,
     /// Connections that have answered `/healthz` first, and until when questions take them.
     checked: Mutex<Option<(Pool<ProvingConnector>, Instant)>>,
 }
@@ -78,7 +80,8 @@ impl Node {
             next_recheck: None,
         };
         let (probing, health, standing) = (Default::default(), health.into(), standing.into());
-        Ok(Arc::new(Node { url, health_url, probes, probing, health, standing, checked: None.into() }))
+        let (paths, checked) = Default::default();
+        Ok(Arc::new(Node { url, health_url, probes, probing, health, standing, paths, checked }))
     }
 
     pub fn is_given(&self) -> bool {

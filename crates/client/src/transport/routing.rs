@@ -146,6 +146,13 @@ impl Router {
         (0..given.len()).map(in_turn).find(|node| node.is_up()).unwrap_or(in_turn(0)).clone()
     }
 
+    /// The `usual` node, unless paths pile up there while another would answer sooner.
+    pub fn quickest_for_path(&self, usual: Arc<Node>) -> Arc<Node> {
+        let better =
+            self.cluster.given.iter().filter(|node| usual.paths.should_yield_to(&node.paths) && node.is_up());
+        better.min_by_key(|node| node.paths.expected_time()).cloned().unwrap_or(usual)
+    }
+
     /// The node that a query would go to if it left this one.
     pub fn next_after(&self, node: &Arc<Node>) -> Option<Arc<Node>> {
         let given = &self.cluster.given;
@@ -189,4 +196,43 @@ async fn the_writers_of_a_failed_owner_spread_over_the_nodes_that_are_up() {
         *writers.entry(router.choose(true).url.clone()).or_default() += 1;
     }
     assert!(writers.len() == 4 && writers.values().all(|count| (350..650).contains(count)), "{writers:?}");
+}
+
+/// Each node answers one path at a time, in so many milliseconds. Returns the mean time of a path at each, in seconds.
+#[cfg(test)]
+async fn times_of_paths(queriers: usize, milliseconds: [u64; 3]) -> [f64; 3] {
+    let cluster =
+        Cluster::new("http://0.invalid,http://1.invalid,http://2.invalid", &Options::default()).unwrap();
+    let (cores, times) = ([(); 3].map(tokio::sync::Mutex::new), Mutex::new([(0.0, 0.0); 3]));
+    let began = Instant::now();
+    let ask = async |router: Router| {
+        while began.elapsed() < Duration::from_secs(25) {
+            let (node, asked) = (router.quickest_for_path(router.choose(false)), Instant::now());
+            let at = cluster.given.iter().position(|given| Arc::ptr_eq(given, &node)).unwrap();
+            let (flight, _core) = (node.paths.begin(), cores[at].lock().await);
+            tokio::time::sleep(Duration::from_millis(milliseconds[at])).await;
+            flight.note_answer();
+            // Nothing is known of the nodes at first.
+            if asked > began + Duration::from_secs(10) {
+                let (sum, count) = &mut times.lock()[at];
+                (*sum, *count) = (*sum + asked.elapsed().as_secs_f64(), *count + 1.0);
+            }
+        }
+    };
+    futures::future::join_all((0..queriers).map(|_| ask(Router::new(cluster.clone())))).await;
+    times.into_inner().map(|(sum, count)| sum / count)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_node_gets_so_few_paths_that_they_take_about_as_long_as_at_the_others() {
+    for slow_ms in [10, 15, 40, 100] {
+        let [first, slow, last] = times_of_paths(200, [10, slow_ms, 10]).await;
+        assert!(slow < 1.35 * first.min(last), "{slow_ms} ms: {first}, {slow} and {last} s");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_querier_stays_with_the_node_that_has_its_paths_cached() {
+    let [usual, second, third] = times_of_paths(1, [3000, 10, 10]).await;
+    assert!(usual >= 3.0 && second.is_nan() && third.is_nan());
 }
