@@ -3,22 +3,31 @@
 //! A node's **cost** is how busy one unit of work makes it, so a machine half as fast has twice the cost. That
 //! predicts what a move would do to both nodes. A move stops a partition's appends for one takeover, so it
 //! is made only for a clear gain, and judged only on windows that began after the last change.
+//!
+//! An owner whose appends are **strained** holds up every writer that forks from its nodes, so it cannot wait for that. It counts
+//! as more than full, whatever its cores say, and loses heavy partitions a few at a time until its appends are like its peers'.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use itertools::Itertools;
 use tokio::time::Instant;
 
-use super::detector;
+use super::detector::{self, Watch};
 use super::load::{Load, WINDOW};
+use super::messages::Report;
 use super::mover::BUDGET;
+use super::timing::{FORGIVEN_AFTER, SLOW_WINDOW};
 use crate::format::names::PartitionKey;
 use crate::format::placement::Placement;
 use crate::format::roster::{MemberId, StoredRoster};
 
-/// A node with more room than this keeps what it has. So does one that commits as promptly as its peers, until it is full.
+/// A node that uses less than this keeps what it has. So does one that commits as promptly as its peers, until it is full.
 const BUSY: f64 = 0.4;
+/// How busy a node counts as when it is barely strained.
+const STRAINED: f64 = 1.3;
+/// The strain of an owner that is losing all its shares.
+const RESTING: f64 = 4.0;
 /// Only a node that is this busy loses its last partition, after which its cost can no longer be measured.
 const FULL: f64 = 0.8;
 /// Such a node is tried again after this long, times its cost against the median.
@@ -39,12 +48,36 @@ const REST: Duration = Duration::from_secs(60);
 /// A pin goes once its partition has been quiet for this long.
 const QUIET: Duration = Duration::from_secs(600);
 
+/// An ingest node that serves.
+#[derive(Clone, Copy)]
+pub struct Carrier<'a> {
+    pub id: MemberId,
+    pub load: &'a Load,
+    pub recent: &'a Load,
+    /// Its slots are as quick as its peers', and its cores do not hold its appends up.
+    pub keeps_up: bool,
+    /// How many times as long as they may its appends take, if that is more than once.
+    pub strain: Option<f64>,
+}
+
+impl<'a> Carrier<'a> {
+    /// `None` until it has reported.
+    pub fn of(watch: &'a Watch, keeps_up: bool, strain: Option<f64>) -> Option<Self> {
+        let Report { load, recent, .. } = watch.report.as_ref()?;
+        let keeps_up = keeps_up && !watch.is_overloaded();
+        Some(Carrier { id: watch.member.id, load, recent, keeps_up, strain })
+    }
+}
+
 pub struct Balancer {
     /// Where the partitions are, and since when they have been.
     placement: (u64, Placement, BTreeMap<PartitionKey, MemberId>),
     since: Instant,
+    /// When the costs were last measured, or the placement changed.
+    revised: Instant,
     /// Remembered, or a slow node that was relieved would look like any other.
     costs: BTreeMap<MemberId, Cost>,
+    limits: BTreeMap<MemberId, Limit>,
     pinned: BTreeMap<PartitionKey, Pinned>,
 }
 
@@ -67,6 +100,27 @@ impl Cost {
     }
 }
 
+/// The cost that a node's last strain has implied. Its cores may not show that, so it gets no more work for a while.
+struct Limit {
+    cost: f64,
+    found: Instant,
+    holds_for: Duration,
+}
+
+impl Limit {
+    /// It holds twice as long if the node has been tried again in vain.
+    fn after(last: Option<&Limit>, cost: f64) -> Limit {
+        let holds_for =
+            last.map_or(REST, |last| if last.holds() { last.holds_for } else { 2 * last.holds_for });
+        Limit { cost, found: Instant::now(), holds_for: holds_for.min(FORGIVEN_AFTER / 2) }
+    }
+
+    fn holds(&self) -> bool {
+        // guard limits-hold: `self.holds_for` -> `$.min(SLOW_WINDOW)`
+        self.found.elapsed() < self.holds_for
+    }
+}
+
 struct Pinned {
     moved: Instant,
     worked: Instant,
@@ -77,7 +131,7 @@ struct Node {
     busy: f64,
     cost: f64,
     keeps_one: bool,
-    /// It loses work only if it is busier.
+    /// It loses work only while it is busier.
     most_busy: f64,
     movable: Vec<(PartitionKey, f64)>,
 }
@@ -92,39 +146,89 @@ struct Exchange {
 
 impl Balancer {
     pub fn new() -> Self {
-        let (costs, pinned) = Default::default();
-        Balancer { placement: Default::default(), since: Instant::now(), costs, pinned }
+        let ((placement, costs, limits, pinned), now) = (Default::default(), Instant::now());
+        Balancer { placement, since: now, revised: now, costs, limits, pinned }
     }
 
-    /// Updates the pins from the loads of the ingest nodes that may be given work. The `prompt` ones keep up with their peers.
+    /// Updates the pins, which go only to `carriers`. Unless it `may_move`, it only relieves strained owners.
+    ///
+    /// The `resting` are losing their shares. Their heavy partitions are pinned meanwhile, so that they do not come back with those.
     pub fn revise(
         &mut self,
         roster: &mut StoredRoster,
-        loads: &[(MemberId, &Load)],
-        prompt: &BTreeSet<MemberId>,
+        carriers: &[Carrier],
+        resting: &[Carrier],
         may_move: bool,
     ) {
-        self.drop_stale_pins(roster, loads);
+        self.drop_stale_pins(roster, carriers);
+        self.limits.retain(|_, limit| limit.found.elapsed() < FORGIVEN_AFTER);
         let placement = (roster.epoch, roster.placement.clone(), roster.pins.clone());
         if self.placement != placement {
-            (self.placement, self.since) = (placement, Instant::now());
+            (self.placement, self.since, self.revised) = (placement, Instant::now(), Instant::now());
         }
-        if may_move && self.since.elapsed() > WINDOW.mul_f64(2.2) {
-            self.since = Instant::now();
+        // A move needs this long to show in the appends' times.
+        let is_settled = self.since.elapsed() > SLOW_WINDOW;
+        let working = carriers.iter().map(|&it| Carrier { strain: it.strain.filter(|_| is_settled), ..it });
+        // guard heavy-partitions-stay-away: `Some(RESTING)` -> `$.filter(|_| false)`
+        let resting = resting.iter().map(|&it| Carrier { strain: Some(RESTING), ..it });
+        let mut moves = self.relieve(roster, &working.chain(resting).collect_vec());
+        if moves.is_empty() && may_move && self.revised.elapsed() > WINDOW.mul_f64(2.2) {
+            self.revised = Instant::now();
             let last_move = self.pinned.values().map(|pinned| pinned.moved).max();
             let inertia = if last_move.is_some_and(|moved| moved.elapsed() > REST) { INERTIA } else { 1.0 };
-            for (key, id) in plan(self.nodes(loads, prompt), inertia) {
-                roster.pins.insert(key, id);
-                self.pinned.insert(key, Pinned { moved: self.since, worked: self.since });
-            }
+            moves = plan(self.measure(carriers), inertia);
+        }
+        for (key, id) in moves {
+            roster.pins.insert(key, id);
+            self.pinned.insert(key, Pinned { moved: Instant::now(), worked: Instant::now() });
         }
     }
 
-    fn drop_stale_pins(&mut self, roster: &mut StoredRoster, loads: &[(MemberId, &Load)]) {
+    /// The moves away from strained owners.
+    fn relieve(&mut self, roster: &StoredRoster, carriers: &[Carrier]) -> Vec<(PartitionKey, MemberId)> {
+        // The least cost is the guess for a node whose own cannot be measured.
+        let working = carriers.iter().filter(|it| it.recent.work > 0.0);
+        let guess = working.map(|it| it.recent.busy.all / it.recent.work).fold(f64::MAX, f64::min);
+        let mut nodes = Vec::new();
+        for &Carrier { id, recent, strain, .. } in carriers {
+            let is_here = |key| roster.pins.get(&key).is_none_or(|&owner| owner == id);
+            // guard strained-owners-shed: `strain.is_some()` -> `$ && false`
+            let movable = recent.heavy().filter(|&(key, _)| strain.is_some() && is_here(key)).collect_vec();
+            if let Some(strain) = strain.filter(|_| !movable.is_empty()) {
+                self.limits.insert(id, Limit::after(self.limits.get(&id), STRAINED * strain / recent.work));
+            }
+            let (least, cost) = (self.least_cost(id), recent.cost().unwrap_or(guess));
+            let busy = recent.busy.all.max(least * recent.work).max(STRAINED * strain.unwrap_or(0.0));
+            nodes.push(Node {
+                id,
+                busy,
+                cost: cost.max(least),
+                keeps_one: false,
+                most_busy: detector::FULL,
+                movable,
+            });
+        }
+        let moves = plan(nodes, 1.0);
+        if !moves.is_empty() {
+            tracing::warn!(
+                partitions = moves.len(),
+                "an owner's appends are slow, so some of its partitions move"
+            );
+        }
+        moves
+    }
+
+    fn least_cost(&self, id: MemberId) -> f64 {
+        self.limits.get(&id).filter(|limit| limit.holds()).map_or(0.0, |limit| limit.cost)
+    }
+
+    fn drop_stale_pins(&mut self, roster: &mut StoredRoster, carriers: &[Carrier]) {
         let now = Instant::now();
         roster.pins.retain(|key, pinned_to| {
             let pinned = self.pinned.entry(*key).or_insert(Pinned { moved: now, worked: now });
-            let Some((_, load)) = loads.iter().find(|(id, _)| id == pinned_to) else { return false };
+            let Some(Carrier { load, .. }) = carriers.iter().find(|it| it.id == *pinned_to) else {
+                return false;
+            };
             if load.largest.iter().any(|(reported, _)| reported == key) {
                 pinned.worked = now;
             }
@@ -133,26 +237,28 @@ impl Balancer {
         self.pinned.retain(|key, _| roster.pins.contains_key(key));
     }
 
-    fn nodes(&mut self, loads: &[(MemberId, &Load)], prompt: &BTreeSet<MemberId>) -> Vec<Node> {
-        let cost =
-            |&(id, load): &(MemberId, &Load)| Some((id, Cost::revised(self.costs.get(&id).copied(), load)?));
-        self.costs = loads.iter().filter_map(cost).collect();
+    fn measure(&mut self, carriers: &[Carrier]) -> Vec<Node> {
+        let cost = |&Carrier { id, load, .. }: &Carrier| {
+            Some((id, Cost::revised(self.costs.get(&id).copied(), load)?))
+        };
+        self.costs = carriers.iter().filter_map(cost).collect();
         let costs = self.costs.values().map(|cost| cost.value).sorted_by(f64::total_cmp).collect_vec();
         let Some(&median) = costs.get(costs.len() / 2) else { return Vec::new() };
         self.costs
             .retain(|_, cost| cost.measured.elapsed().div_duration_f64(COST_KEPT) <= cost.value / median);
         let is_rested = |key| self.pinned.get(key).is_none_or(|pinned| pinned.moved.elapsed() > REST);
         let mut nodes = Vec::new();
-        for &(id, load) in loads {
+        for &Carrier { id, load, keeps_up, .. } in carriers {
             // One window is not enough: all writers may just have started, or its host been busy.
             let is_sure = self.costs.get(&id).is_some_and(|cost| cost.is_confirmed);
             let movable =
                 load.largest.iter().filter(|(key, _)| is_sure && is_rested(key)).copied().collect_vec();
-            let cost = self.costs.get(&id).map_or(median, |cost| cost.value);
-            let busy = load.cost().map_or(load.busy, |_| cost * load.work);
-            let keeps_one = load.busy < FULL && movable.len() == load.largest.len();
-            // guard prompt-owners-keep-their-work: `prompt.contains(&id)` -> `$ && false`
-            let most_busy = if prompt.contains(&id) { detector::FULL } else { BUSY };
+            let cost = self.costs.get(&id).map_or(median, |cost| cost.value).max(self.least_cost(id));
+            let busy = load.cost().map_or(load.busy.all, |_| cost * load.work);
+            let keeps_one = load.busy.all < FULL && movable.len() == load.largest.len();
+            // guard prompt-owners-keep-their-work: `if keeps_up` -> `$ && false`
+            let most_own = if keeps_up { detector::FULL } else { BUSY };
+            let most_busy = most_own + load.busy.all - load.busy.own;
             nodes.push(Node { id, busy, cost, keeps_one, most_busy, movable });
         }
         nodes
@@ -187,15 +293,19 @@ fn best_exchange(nodes: &[Node], from: &Node, inertia: f64) -> Option<Exchange> 
         let may_shed = from.movable.len() > usize::from(from.keeps_one);
         may_shed.then_some((None, 0.0)).into_iter().chain(returns).map(exchange)
     });
-    let gain = |exchange: &Exchange| {
-        let (to, shed) = (&nodes[exchange.to], exchange.work * from.cost);
-        shed.min(from.busy - to.busy - exchange.work * to.cost)
-    };
+    let heir_after = |&Exchange { to, work, .. }: &Exchange| nodes[to].busy + work * nodes[to].cost;
+    let gain = |exchange: &Exchange| (exchange.work * from.cost).min(from.busy - heir_after(exchange));
     let is_worthwhile = |exchange: &Exchange| {
         gain(exchange)
             > inertia * (LEAST_GAIN * from.busy).min(from.movable[exchange.given].1 * from.cost / 2.0)
     };
-    exchanges.filter(is_worthwhile).max_by(|a, b| gain(a).total_cmp(&gain(b)))
+    // An heir that is overfull would hold the writers up in its turn, which is better only than a far slower owner.
+    // guard heirs-have-room: `(from.busy / 2.0).max(1.0)` -> `f64::MAX`
+    let fits = |exchange: &Exchange| heir_after(exchange) <= (from.busy / 2.0).max(1.0);
+    let is_better = |a: &Exchange, b: &Exchange| {
+        gain(a).total_cmp(&gain(b)).then(heir_after(b).total_cmp(&heir_after(a)))
+    };
+    exchanges.filter(fits).filter(is_worthwhile).max_by(is_better)
 }
 
 #[cfg(test)]
@@ -204,6 +314,18 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
+    use crate::base::CpuUse;
+
+    fn using(share: f64) -> CpuUse {
+        CpuUse { own: share, all: share }
+    }
+
+    fn carriers(loads: &[Load]) -> Vec<Carrier<'_>> {
+        (0..)
+            .zip(loads)
+            .map(|(id, load)| Carrier { id, load, recent: load, keeps_up: false, strain: None })
+            .collect()
+    }
 
     /// Runs half an hour in which the busiest node sets the pace, and each measure is off by up to 5%.
     /// Returns the share of all capacity in use at first and at the end, and the moves after 5 minutes.
@@ -218,13 +340,13 @@ mod tests {
             let pace = (0..speeds.len()).map(|node| speeds[node] / work(node)).fold(f64::MAX, f64::min);
             shares.push(pace * sizes.iter().sum::<f64>() / speeds.iter().sum::<f64>());
             let load = |node| Load {
-                busy: peak * pace * work(node) / speeds[node] * random.random_range(0.95..1.05),
+                busy: using(peak * pace * work(node) / speeds[node] * random.random_range(0.95..1.05)),
                 work: pace * work(node),
                 largest: parts(node).map(|part| (key(part), pace * sizes[part])).collect(),
                 partitions: parts(node).count(),
             };
             let (loads, before) = ((0..speeds.len()).map(load).collect_vec(), roster.pins.clone());
-            balancer.revise(&mut roster, &(0..).zip(&loads).collect_vec(), &BTreeSet::new(), true);
+            balancer.revise(&mut roster, &carriers(&loads), &[], true);
             late_moves += usize::from(second > 300 && roster.pins != before);
             tokio::time::advance(Duration::from_secs(1)).await;
         }
@@ -268,11 +390,16 @@ mod tests {
                     keys.filter(|key| *roster.pins.get(key).unwrap_or(&(key.number as u64 % 8)) == node);
                 let largest = own.map(|key| (key, work)).collect_vec();
                 let work = work * largest.len() as f64;
-                Load { busy: work + if node == 0 { other_work } else { 0.0 }, work, largest, partitions: 2 }
+                Load {
+                    busy: using(work + if node == 0 { other_work } else { 0.0 }),
+                    work,
+                    largest,
+                    partitions: 2,
+                }
             };
             let loads = (0..8).map(load).collect_vec();
             counts.extend((second % 60 == 59).then_some(loads[0].largest.len()));
-            balancer.revise(&mut roster, &(0..).zip(&loads).collect_vec(), &BTreeSet::new(), true);
+            balancer.revise(&mut roster, &carriers(&loads), &[], true);
             tokio::time::advance(Duration::from_secs(1)).await;
         }
         counts

@@ -8,7 +8,7 @@ use itertools::Itertools;
 use rootline_protocol::Role;
 use tokio::time::Instant;
 
-use super::balance::Balancer;
+use super::balance::{Balancer, Carrier};
 use super::detector::{Detector, Health, Watch, keeping_up, most, peers};
 use super::load::{Pace, WINDOW};
 use super::messages::Plan;
@@ -65,8 +65,7 @@ impl Coordinator {
         let has_twin = |member: &Member| {
             self.detector.all().any(|at| at.member.url == member.url && at.member != *member && at.answers())
         };
-        // guard heirs-may-lag: `at.elapsed() < INHERITING` -> `$ && false`
-        let are_inheriting = self.owner_failed.is_some_and(|at| at.elapsed() < INHERITING);
+        let are_inheriting = self.are_inheriting();
         let slow = serving.clone().filter(|Watch { member, health, .. }| {
             // Those that are only on probation would take its place.
             let stays_out = |peer: &Watch| !peer.has_been_well_for(Duration::ZERO);
@@ -105,6 +104,11 @@ impl Coordinator {
         }
         self.mover.relieve(late);
         failed.into_iter().chain(slow).collect()
+    }
+
+    fn are_inheriting(&self) -> bool {
+        // guard heirs-may-lag: `at.elapsed() < INHERITING` -> `$ && false`
+        self.owner_failed.is_some_and(|at| at.elapsed() < INHERITING)
     }
 
     /// A stall that all share begins just as the deaths of a few do. So once a third of a role is out, and more than one,
@@ -172,19 +176,23 @@ impl Coordinator {
         let suspended = roster.seats.iter().filter(|seat| !seat.is_serving);
         suspended.for_each(|seat| self.mover.end_rest(site_of(&seat.member)));
         let ingest = roster.serving().filter(|member| member.role == Role::Ingest);
-        let mut watches = ingest.map(|member| self.detector.of(member)).collect_vec();
+        let watches = ingest.map(|member| self.detector.of(member)).collect_vec();
         let prompt = keeping_up(&watches);
+        let peers_of = |watch: &Watch, among: &[_]| {
+            among.iter().copied().filter(|other: &&Watch| other.member != watch.member).collect_vec()
+        };
         let is_behind = |watch: &Watch| {
             let is_timed = watch.report.as_ref().is_some_and(|report| report.first_copy.is_some());
             matches!(watch.health, Health::Lagging | Health::Late)
                 || is_timed && !prompt.contains(&watch.member.id)
+                || watch.is_short_of_cores(&peers_of(watch, &watches))
         };
         let owners = Vec::from_iter(watches.iter().map(|watch| Owner {
             site: site_of(&watch.member),
             is_leaving: watch.plan() != Plan::Stay,
             is_behind: is_behind(watch),
             partitions: watch.partitions(),
-            busy: watch.report.as_ref().map_or(0.0, |report| report.busy.all),
+            busy: watch.report.as_ref().map_or(0.0, |report| report.recent.busy.all),
         }));
         let reports = || self.detector.all().filter(|watch| watch.answers()).flat_map(|watch| &watch.report);
         // Commits pass one slow store by, but a takeover waits for the one that has its manifest.
@@ -195,11 +203,19 @@ impl Coordinator {
         let may_move = self.mover.step(roster, &owners, is_prompt);
         // The others lose their pins.
         let takers = self.mover.takers(&owners);
-        watches.retain(|watch| takers.is_empty() || takers.contains(&site_of(&watch.member)));
+        let (watches, others): (Vec<_>, Vec<_>) = watches
+            .into_iter()
+            .partition(|watch| takers.is_empty() || takers.contains(&site_of(&watch.member)));
         self.rescues.revise(roster, &watches, &reports().flat_map(|report| &report.stuck).copied().collect());
-        let loads = watches.iter().map(|owner| Some((owner.member.id, &owner.report.as_ref()?.load)));
-        if let Some(loads) = loads.collect::<Option<Vec<_>>>() {
-            self.balancer.revise(roster, &loads, &keeping_up(&watches), may_move);
+        let (prompt, heeds_strain) = (keeping_up(&watches), !is_store_slow && !self.are_inheriting());
+        let carriers = watches.iter().map(|owner| {
+            let strain = owner.strain(&peers_of(owner, &watches)).filter(|_| heeds_strain);
+            Carrier::of(owner, prompt.contains(&owner.member.id), strain)
+        });
+        let resting = others.iter().filter(|owner| owner.plan() == Plan::Stay);
+        let resting = resting.filter_map(|owner| Carrier::of(owner, false, None)).collect_vec();
+        if let Some(carriers) = carriers.collect::<Option<Vec<_>>>() {
+            self.balancer.revise(roster, &carriers, &resting, may_move);
         }
     }
 

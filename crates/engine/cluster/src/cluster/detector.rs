@@ -32,6 +32,12 @@ pub const STUCK_AFTER: Duration = percent(PROBE_TIME, 270);
 const COMMITS_EXCUSE_FOR: Duration = STEADY_AFTER.saturating_mul(3);
 /// An append waits for two such writes, so with slower ones it is not prompt.
 const SLOW_COPY: Duration = percent(PROMPT, 50);
+/// An owner is strained if its appends take this long, and this percentage of its peers' time. Writers that fork from each
+/// other's fresh nodes fall behind soon after that.
+const SLOW_APPEND: Duration = percent(PROMPT, 80);
+const SLOWER_PERCENT: u64 = 160;
+/// A share of a node's cores.
+const MUCH_TAKEN: f64 = 0.25;
 /// Two owners' slots differ by up to this much on the same store.
 const NOISE: Duration = percent(PROMPT, 10);
 /// A node whose cores are this busy has no room: it needs the rest for bursts.
@@ -235,18 +241,53 @@ impl Watch {
         self.late_unless_needed(peers)
     }
 
-    /// Peers with less than half its work count neither for it nor against it, since that work may be the cause. After a
-    /// return, a third of them have none.
+    /// The reports of the peers that its times can be held against, if they are enough. Those with less than half its work
+    /// count neither for it nor against it, since that work may be the cause. After a return, a third of them have none.
+    fn alike<'a>(&self, peers: &[&'a Watch], work: impl Fn(&Report) -> f64) -> Vec<&'a Report> {
+        let Some(own) = self.report.as_ref().map(&work).filter(|&own| self.is_serving && own > 0.0) else {
+            return Vec::new();
+        };
+        let serving = peers.iter().filter(|peer| peer.is_serving).collect_vec();
+        let reports = serving.iter().filter_map(|peer| peer.report.as_ref());
+        let alike = reports.filter(|theirs| 2.0 * work(theirs) >= own).collect_vec();
+        if 3 * alike.len() >= serving.len() { alike } else { Vec::new() }
+    }
+
+    /// If its appends take longer than they may beside its peers': by what factor.
+    pub fn strain(&self, peers: &[&Watch]) -> Option<f64> {
+        let theirs = self
+            .alike(peers, |it| it.recent.work)
+            .into_iter()
+            .filter_map(|theirs| theirs.append)
+            .sorted()
+            .collect_vec();
+        // guard shared-strain: `theirs.get(theirs.len() / 2)?` -> `&theirs.first().map(|_| Duration::ZERO)?`
+        let allowed = SLOW_APPEND.max(percent(*theirs.get(theirs.len() / 2)?, SLOWER_PERCENT));
+        Some(self.report.as_ref()?.append?.div_duration_f64(allowed)).filter(|&strain| strain > 1.0)
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        self.report.as_ref().is_some_and(|it| it.append > Some(SLOW_APPEND) && it.load.busy.all > FULL)
+    }
+
+    /// Whether others take much more of its cores than of its peers'. That shows even while it has no work.
+    pub fn is_short_of_cores(&self, peers: &[&Watch]) -> bool {
+        let taken =
+            |watch: &Watch| watch.report.as_ref().map_or(0.0, |it| it.recent.busy.all - it.recent.busy.own);
+        most(peers, |peer| taken(self) > taken(peer) + MUCH_TAKEN)
+    }
+
+    /// Heavy partitions are left to the balancer, which moves only as many as it must.
     fn by_commits(&self, peers: &[&Watch]) -> Health {
-        let Some(Report { first_copy: Some(own), load, .. }) = &self.report else { return Health::Well };
-        let does_better = |theirs: &Report| theirs.first_copy.is_some_and(|took| WORSE * took < *own);
-        let has_as_much = |theirs: &Report| 2.0 * theirs.load.work >= load.work;
-        let is_alike = |peer: &&Watch| peer.is_serving && peer.report.as_ref().is_some_and(has_as_much);
-        let alike = &peers.iter().copied().filter(is_alike).collect_vec();
-        let lags = self.is_serving && *own > SLOW_COPY && load.work > 0.0;
-        let are_enough = 3 * alike.len() >= peers.iter().filter(|peer| peer.is_serving).count();
+        let Some(Report { first_copy: Some(own), load, recent, .. }) = &self.report else {
+            return Health::Well;
+        };
+        let does_better = |theirs: &&&Report| theirs.first_copy.is_some_and(|took| WORSE * took < *own);
+        // guard heavy-partitions-move-singly: `load.is_mostly_heavy() || recent.is_mostly_heavy()` -> `($) && false`
+        let is_heavy = load.is_mostly_heavy() || recent.is_mostly_heavy();
+        let (alike, lags) = (self.alike(peers, |it| it.load.work), *own > SLOW_COPY && !is_heavy);
         // guard lagging-owners-release: if $ && false
-        if lags && are_enough && most(alike, |peer| peer.report.as_ref().is_some_and(does_better)) {
+        if lags && 2 * alike.iter().filter(does_better).count() > alike.len() {
             self.late_unless_needed(peers).min(Health::Lagging)
         } else {
             Health::Well
@@ -256,9 +297,9 @@ impl Watch {
     fn late_unless_needed(&self, peers: &[&Watch]) -> Health {
         // Its own load may be what slows it. A little does not count.
         let reports = peers.iter().filter(|peer| peer.is_serving).filter_map(|peer| peer.report.as_ref());
-        let room: f64 = reports.map(|report| (FULL - report.busy.all).max(0.0)).sum();
+        let room: f64 = reports.map(|report| (FULL - report.recent.busy.all).max(0.0)).sum();
         // guard room-for-the-work: `.max(FULL / 2.0)` -> `+ 100.0`
-        let fits = self.report.as_ref().is_none_or(|report| report.busy.own < room.max(FULL / 2.0));
+        let fits = self.report.as_ref().is_none_or(|report| report.recent.busy.own < room.max(FULL / 2.0));
         if fits && most(peers, |peer| peer.pulse.is_prompt()) { Health::Late } else { Health::Doubtful }
     }
 

@@ -13,10 +13,14 @@ use crate::base::{CpuTimes, CpuUse};
 use crate::format::names::PartitionKey;
 
 pub const WINDOW: Duration = Duration::from_secs(5);
+/// For what cannot wait.
+pub const SHORT_WINDOW: Duration = Duration::from_secs(1);
 /// In a node that is less busy, what it does anyway hides the cost of its work.
 const MEASURABLE: f64 = 0.15;
 /// Smaller partitions than these are not worth moving.
 const REPORTED_PARTITIONS: usize = 32;
+/// A partition is heavy if it takes this share of its owner's cores.
+const HEAVY: f64 = 0.02;
 /// What is left of a count of commands after a heartbeat.
 const FADING: f32 = 0.7;
 /// A few slow keys make up to this share of commands late.
@@ -25,8 +29,7 @@ const MOST_LATE: f32 = 0.05;
 /// One node's last window. Work is in any unit that all nodes share, for each second.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Load {
-    /// The share of its cores that was not free.
-    pub busy: f64,
+    pub busy: CpuUse,
     pub work: f64,
     pub largest: Vec<(PartitionKey, f64)>,
     /// All that had any work.
@@ -36,7 +39,16 @@ pub struct Load {
 impl Load {
     /// How busy one unit of work makes the node.
     pub fn cost(&self) -> Option<f64> {
-        (self.busy > MEASURABLE && self.work > 0.0).then(|| self.busy / self.work)
+        (self.busy.own > MEASURABLE && self.work > 0.0).then(|| self.busy.all / self.work)
+    }
+
+    /// The partitions that are large enough to be moved one by one.
+    pub fn heavy(&self) -> impl Iterator<Item = (PartitionKey, f64)> {
+        self.largest.iter().copied().filter(|(_, work)| self.busy.own * work > HEAVY * self.work)
+    }
+
+    pub fn is_mostly_heavy(&self) -> bool {
+        2.0 * self.heavy().map(|(_, work)| work).sum::<f64>() > self.work
     }
 }
 
@@ -67,35 +79,16 @@ impl Pace {
     }
 }
 
-/// A node's cores in the last second or so.
-pub struct Busy {
-    recent: CpuUse,
-    read: CpuTimes,
-}
-
-impl Busy {
-    pub fn new(times: CpuTimes) -> Self {
-        Busy { recent: CpuUse::default(), read: times }
-    }
-
-    pub fn read(&mut self, times: CpuTimes) -> CpuUse {
-        let before = std::mem::replace(&mut self.read, times);
-        let (new, elapsed) = (times.since(&before), (times.at - before.at).as_secs_f64());
-        let smooth = |old: f64, new: f64| (old + new * elapsed) / (1.0 + elapsed);
-        self.recent = CpuUse { own: smooth(self.recent.own, new.own), all: smooth(self.recent.all, new.all) };
-        self.recent
-    }
-}
-
 pub struct Meter {
+    window: Duration,
     began: CpuTimes,
     work: FxHashMap<PartitionKey, u64>,
     last: Load,
 }
 
 impl Meter {
-    pub fn new(began: CpuTimes) -> Self {
-        Meter { began, work: FxHashMap::default(), last: Load::default() }
+    pub fn new(window: Duration, began: CpuTimes) -> Self {
+        Meter { window, began, work: FxHashMap::default(), last: Load::default() }
     }
 
     pub fn add(&mut self, partition: PartitionKey, work: u64) {
@@ -105,13 +98,13 @@ impl Meter {
     /// The last whole window.
     pub fn read(&mut self, times: CpuTimes) -> Load {
         let elapsed = times.at - self.began.at;
-        if elapsed >= WINDOW {
-            let Meter { began, work, .. } = std::mem::replace(self, Meter::new(times));
+        if elapsed >= self.window {
+            let Meter { began, work, .. } = std::mem::replace(self, Meter::new(self.window, times));
             let rate = |work: u64| work as f64 / elapsed.as_secs_f64();
             let largest =
                 work.iter().k_smallest_by_key(REPORTED_PARTITIONS, |&(key, work)| (Reverse(work), key));
             self.last = Load {
-                busy: times.since(&began).all,
+                busy: times.since(&began),
                 work: rate(work.values().sum()),
                 largest: largest.map(|(&key, &work)| (key, rate(work))).collect(),
                 partitions: work.len(),

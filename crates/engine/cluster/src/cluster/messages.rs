@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 
 use super::load::{Load, Pace};
 use super::turns::{Question, Turn};
-use crate::base::CpuUse;
 use crate::format::file::Extent;
 use crate::format::names::{LogId, PartitionKey};
 use crate::format::placement::Placement;
@@ -282,12 +281,14 @@ pub struct Report {
     /// The partitions whose commands keep failing, each with the owner at which they do.
     pub stuck: Vec<(PartitionKey, MemberId)>,
     pub plan: Plan,
-    /// In the last second or so.
-    pub busy: CpuUse,
     pub load: Load,
+    /// The same of the last second.
+    pub recent: Load,
     pub pace: Pace,
     /// What most of its slots have lately taken at least, from their cut to their first copy.
     pub first_copy: Option<Duration>,
+    /// The same of its appends, from their arrival to their answer.
+    pub append: Option<Duration>,
     /// As an owner, since it started.
     pub has_had_work: bool,
 }

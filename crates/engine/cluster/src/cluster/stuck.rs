@@ -113,7 +113,7 @@ impl Rescues {
         let seems_well = |owner: &&&Watch| {
             let report = owner.report.as_ref();
             owner.health == Health::Well
-                && report.is_some_and(|it| it.busy.own < FULL && !it.has_failed_probes)
+                && report.is_some_and(|it| it.recent.busy.own < FULL && !it.has_failed_probes)
         };
         let (suspects, sound): (Vec<_>, Vec<_>) = owners
             .iter()

@@ -46,7 +46,7 @@ use rootline_protocol::{Code, Error, Result, Role};
 use suspects::Suspects;
 use tokio::time::Instant;
 use traffic::{Attempt, Class, Request, Traffic};
-pub use traffic::{REWRITE_INTERVAL, is_hedge, is_urgent};
+pub use traffic::{REWRITE_INTERVAL, UsualTime, is_hedge, is_urgent};
 pub use upgrade::refuse_beside_another_release;
 use verdict::READS_BEFORE_DAMAGED;
 pub use verdict::denied;

@@ -43,7 +43,7 @@ use parking_lot::Mutex;
 use room::Room;
 use rootline_protocol::{Code, Error, NodeId, Result, Role};
 use slow::SlowOpenings;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::base::limits::{COMMAND_DEADLINE, REFUSAL_DEADLINE};
 use crate::base::{Flights, Trace};
@@ -180,7 +180,9 @@ impl Ingest {
             match command {
                 Command::Append(ref batch) | Command::HandOver(ref batch) => {
                     let is_hand_over = matches!(command, Command::HandOver(_));
-                    owner.append(batch, is_hand_over, ahead, &self.parents, &self.room).await
+                    let began = Instant::now();
+                    let saved = owner.append(batch, is_hand_over, ahead, &self.parents, &self.room).await;
+                    saved.inspect(|_| self.membership.note_append(began.elapsed()))
                 }
                 Command::Seal { first_id } => owner.seal(first_id, &self.parents).boxed().await,
                 Command::AwaitTurn { first_id } => owner.await_turn(first_id).boxed().await,

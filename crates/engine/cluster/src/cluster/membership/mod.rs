@@ -23,7 +23,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::gate::Gate;
-use super::load::{Busy, Meter, Pace};
+use super::load::{Meter, Pace, SHORT_WINDOW, WINDOW};
 use super::messages::{Liveness, Plan, Report};
 use super::stuck::{Failures, Outcome};
 use super::timing::{ABANDONED_AFTER, HEARTBEAT, PROMPT, RECONNECT, SILENT_AFTER, SLOW_WINDOW};
@@ -32,7 +32,7 @@ use crate::base::id::mix;
 use crate::base::{Peers, Runtime};
 use crate::format::names::PartitionKey;
 use crate::format::roster::{Member, MemberId};
-use crate::store::{Store, Witness};
+use crate::store::{Store, UsualTime, Witness};
 
 /// Any host name fits, and the roster stays small.
 const URL_BYTES: usize = 300;
@@ -56,10 +56,10 @@ pub struct Membership {
     /// When one last began or ceased to serve, or shares last moved.
     owners_changed: Mutex<Instant>,
     state: Mutex<State>,
-    meter: Mutex<Meter>,
-    busy: Mutex<Busy>,
+    meters: Mutex<[Meter; 2]>,
     failures: Mutex<Failures>,
     pace: Mutex<Pace>,
+    appends: Mutex<UsualTime>,
     has_had_work: AtomicBool,
     client_called: AtomicBool,
     /// Until when it has followed the cluster's time.
@@ -92,10 +92,10 @@ impl Membership {
             owner_lost: Mutex::default(),
             owners_changed: Instant::now().into(),
             state: Mutex::new(State::new()),
-            meter: Mutex::new(Meter::new(runtime.cpu_times())),
-            busy: Mutex::new(Busy::new(runtime.cpu_times())),
+            meters: [WINDOW, SHORT_WINDOW].map(|window| Meter::new(window, runtime.cpu_times())).into(),
             failures: Mutex::default(),
             pace: Mutex::default(),
+            appends: Mutex::default(),
             has_had_work: false.into(),
             client_called: false.into(),
             awake: runtime.now_counting_sleep().into(),
@@ -242,8 +242,13 @@ impl Membership {
     }
 
     pub fn note_work(&self, partition: PartitionKey, work: u64) {
-        self.meter.lock().add(partition, work);
+        self.meters.lock().iter_mut().for_each(|meter| meter.add(partition, work));
         self.has_had_work.store(true, Ordering::Relaxed);
+    }
+
+    /// For an append that this node has saved as its owner.
+    pub fn note_append(&self, took: Duration) {
+        self.appends.lock().note(took);
     }
 
     /// For a command with so much `work` that this node has taken to the partition's `owner`, which may be itself.
@@ -352,7 +357,7 @@ impl Membership {
         let is_stale = self.state.lock().learned.elapsed() > ABANDONED_AFTER;
         let any_member = is_stale.then(|| self.some_others(1, |_| true).pop()).flatten();
         let times = self.runtime().cpu_times();
-        let (load, busy) = (self.meter.lock().read(times), self.busy.lock().read(times));
+        let [load, recent] = self.meters.lock().each_mut().map(|meter| meter.read(times));
         let mut state = self.state.lock();
         if self.client_called.swap(false, Ordering::Relaxed) {
             state.last_client = Some(Instant::now());
@@ -362,9 +367,20 @@ impl Membership {
         let progress = state.probing.report(&self.store);
         let (stuck, has_failed_probes) = (self.failures.lock().stuck(), state.probing.has_lately_failed());
         let (pace, has_had_work) = (self.pace.lock().read(), self.has_had_work.load(Ordering::Relaxed));
-        let (plan, first_copy) = (state.plan, self.store.usual_first_copy());
-        let report =
-            Report { progress, has_failed_probes, stuck, plan, busy, load, pace, first_copy, has_had_work };
+        let (plan, first_copy, append) =
+            (state.plan, self.store.usual_first_copy(), self.appends.lock().usual());
+        let report = Report {
+            progress,
+            has_failed_probes,
+            stuck,
+            plan,
+            load,
+            recent,
+            pace,
+            first_copy,
+            append,
+            has_had_work,
+        };
         let version = state.stored.version;
         let coordinator = state.stored.coordinator().filter(|&coordinator| *coordinator != self.me).cloned();
         // One stalled heartbeat must not hold up the next.

@@ -6,13 +6,13 @@
 
 mod attempt;
 mod deadline;
-mod first_copies;
 mod hedge;
 mod pace;
 mod quota;
 mod race;
 #[cfg(test)]
 mod tests;
+mod usual_time;
 
 use std::any::Any;
 use std::sync::atomic::Ordering::Relaxed;
@@ -40,7 +40,7 @@ use crate::base::limits::{COMMAND_DEADLINE, LARGE_BYTES, PROMPT, REFUSAL_DEADLIN
 use crate::base::{Backoff, Link, Load, QUEUED, Rank, Runtime, Settings, Stage, Transfer, transfer_time};
 use crate::format::names::PROBES;
 use crate::format::slot::PRELUDE_BYTES;
-use first_copies::FirstCopies;
+pub use usual_time::UsualTime;
 
 pub type Failure = Box<dyn std::error::Error + Send + Sync>;
 pub type Attempt<T> = Result<T, Failure>;
@@ -162,7 +162,9 @@ pub struct Traffic {
     pub open_slot: Mutex<Option<Instant>>,
     pub last_commit: Mutex<Option<Instant>>,
     pub prompt_commit: Mutex<Option<Instant>>,
-    pub first_copies: Mutex<FirstCopies>,
+    /// A commit waits for two keys and for all earlier slots, so a few slow keys make most commits slow. A slot's first copy
+    /// waits only for the faster key. If that is slow again and again, the cause is the node's cores, its link or its store.
+    pub first_copies: Mutex<UsualTime>,
     pub failed_commit: Mutex<Option<Instant>>,
     /// When this node's log last cut a slot that writers await.
     pub awaited_slot: Mutex<Option<Instant>>,
