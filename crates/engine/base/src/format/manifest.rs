@@ -60,7 +60,7 @@ pub struct Manifest {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Work {
-    /// Writes one run for these slots: from the log if they start at the floor, else from runs.
+    /// Writes one run for these slots: from the log if they start at the floor or later, else from runs.
     Merge(Range<u64>),
     /// Archives the oldest run, which has these slots.
     Archive(Range<u64>),

@@ -77,10 +77,10 @@ pub enum Request {
         from: u64,
         heads: Vec<WantedHead>,
     },
-    /// From a compact node that the job would make so busy, in percent, to another.
+    /// From a compact node that the job would make so busy, in percent, to another. With no load, it is a reminder of a claim.
     Offer {
         nudge: Nudge,
-        load: usize,
+        load: Option<usize>,
     },
     /// From a compact node to any member: hand these trees on when I am gone.
     AtWork(std::collections::BTreeSet<String>),

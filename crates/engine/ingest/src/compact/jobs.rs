@@ -1,5 +1,6 @@
 //! A partition's jobs: what each does, and how the manifest takes its result in.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use itertools::Itertools;
@@ -7,7 +8,7 @@ use rootline_protocol::{Code, Result};
 
 use super::archive::{self, Archived};
 use super::merge::{self, Budgets, Merged};
-use super::policy;
+use super::{log_merges, policy};
 use crate::base::fault::Outcome;
 use crate::base::{Settings, Stage, Trace};
 use crate::catalog::Tree;
@@ -40,11 +41,15 @@ impl Root for PartitionJobs {
 
     fn stage(work: &Work, manifest: &Manifest) -> Stage {
         match work {
-            Work::Merge(slots) if slots.start == manifest.floor => Stage::LogMerge,
+            Work::Merge(slots) if slots.start >= manifest.floor => Stage::LogMerge,
             Work::Merge(_) => Stage::RunMerge,
             Work::Archive(_) => Stage::Archiving,
             Work::Pointers(_) | Work::Rows(_) | Work::Kinds(_) => Stage::TableMerge,
         }
+    }
+
+    fn turn(root: &Manifest, output: &Output) -> Ordering {
+        if let Output::Merged(merged) = output { merged.turn(root) } else { Ordering::Equal }
     }
 
     fn publish(root: &mut Manifest, work: &Work, output: &Output, settings: &Settings) {
@@ -68,9 +73,10 @@ impl Root for PartitionJobs {
         root.jobs.discard_files(replaced.iter().copied());
     }
 
-    /// Each try at the log's merge takes more slots.
+    /// Each try at a merge of the log may take more slots.
     fn is_same_job(root: &Manifest, one: &Work, other: &Work) -> bool {
-        one == other || policy::is_log_merge(root, one) && policy::is_log_merge(root, other)
+        let start = |work| log_merges::slots_of(root, work).map(|slots| slots.start);
+        one == other || start(one).is_some() && start(one) == start(other)
     }
 
     fn irreplaceable_files(root: &Manifest) -> Vec<u64> {
@@ -137,12 +143,12 @@ pub async fn run(
     let (files, manifest, job) = (partition.files(), &view.manifest, claim.job);
     Ok(match claim.work {
         Work::Merge(slots) => {
+            let is_of_log = slots.start >= manifest.floor;
             // What an owner remembers, a store that was restored before the claim may have lost.
-            if slots.start == manifest.floor && view.tail.iter().any(|slot| slot.whole.is_some()) {
+            if is_of_log && view.tail.iter().any(|slot| slot.whole.is_some()) {
                 // guard owners-memory-is-confirmed: drop
                 partition.confirm_view(&Trace::default()).await?;
             }
-            let is_of_log = slots.start == manifest.floor;
             let merged = merge::merge(files, &budgets, &view, &tree, slots, job).await;
             if is_of_log && merged.as_ref().is_err_and(|error| error.code == Code::Corrupt) {
                 tree.note_failed_merge(view.key.number);

@@ -1,7 +1,7 @@
 //! Merges log slots or runs into one run, streaming. Small neighbouring blocks are joined, and full ones
 //! are copied without being decompressed. On the way blocks get their stamps, and the log's get rows for children.
 
-use std::cmp::Reverse;
+use std::cmp::{Ordering, Reverse};
 use std::collections::BinaryHeap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -18,7 +18,7 @@ use crate::base::{Budget, Settings};
 use crate::catalog::Tree;
 use crate::format::block::Block;
 use crate::format::file::Item;
-use crate::format::manifest::{Manifest, Run, RunFile};
+use crate::format::manifest::{Manifest, Run, RunFile, Work};
 use crate::format::rows::{Children, Row, sum_row};
 use crate::format::stamps::Stamp;
 use crate::format::tally::Sum;
@@ -60,7 +60,7 @@ impl Budgets {
         Budgets { logs: Budget::new(bytes / 3 * 2), runs: Budget::new(bytes / 3), long_merges }
     }
 
-    /// How much of a log one merge takes. A partition's merges run in turn, so this bounds its rate.
+    /// How much of a log one merge takes.
     ///
     /// By [`log_merge_bytes`], about four fit in memory at once, and on a node that `is_small` one.
     pub fn log_input_bytes(&self, is_small: bool, settings: &Settings) -> u64 {
@@ -76,10 +76,20 @@ pub struct Merged {
 }
 
 impl Merged {
+    /// The floor passes a slot only when all slots before it are in runs.
+    pub fn turn(&self, manifest: &Manifest) -> Ordering {
+        if self.log.is_some() { self.run.slots.start.cmp(&manifest.floor) } else { Ordering::Equal }
+    }
+
     pub fn publish(&self, manifest: &mut Manifest) {
         manifest.replace_runs(self.run.clone());
         if let Some(log) = &self.log {
-            manifest.floor = self.run.slots.end;
+            let slots = &self.run.slots;
+            assert_eq!(slots.start, manifest.floor, "a log's merges are published in order");
+            manifest.floor = slots.end;
+            manifest
+                .jobs
+                .revoke(|rival| matches!(&rival.work, Work::Merge(same) if slots.contains(&same.start)));
             log.publish(manifest);
         }
     }

@@ -2,13 +2,14 @@
 //!
 //! A compact node works on a partition only while there is something to do, so an idle tree costs nothing.
 //! It hears of work from the partition's owner, and from a `sweep` in case a node
-//! died before it could tell or finish. `visit` is one node's work on one partition: `policy` picks its `jobs`, which
-//! `merge` runs or `archive` them. `own_logs` says when an owner merges, and `inherited` reads the pieces that it lacks.
+//! died before it could tell or finish. `visit` is one node's work on one partition: `policy` and `log_merges` pick
+//! its `jobs`, which `merge` runs or `archive` them. `own_logs` says when an owner merges, and `inherited` reads the pieces that it lacks.
 //! `logs` collects the slots that all their partitions have merged.
 
 mod archive;
 mod inherited;
 mod jobs;
+mod log_merges;
 mod logs;
 mod merge;
 mod own_logs;
@@ -67,6 +68,8 @@ pub struct Compactor {
     inherited: Arc<Inherited>,
     /// The partitions in work whose owners have last said that they merge the log themselves.
     left_to_owners: Mutex<BTreeSet<PartitionKey>>,
+    /// The partitions whose keepers have offered a job that it has room for, and has not looked for yet.
+    offered: Mutex<BTreeSet<PartitionKey>>,
     load: Arc<Load>,
     memory_of_levels: Arc<Budget>,
     runs: runs::write::Builder,
@@ -145,9 +148,10 @@ impl Compactor {
             stuck_logs: Mutex::default(),
             inherited: Inherited::new(storage.clone()),
             left_to_owners: Mutex::default(),
+            offered: Mutex::default(),
             runs: runs::write::Builder::new(membership.clone(), outbox.clone(), memory_of_levels.clone()),
             memory_of_levels,
-            load: Load::new(storage.runtime.cores()),
+            load: Load::new(storage.runtime.cores(), &storage.settings),
             storage,
             catalog,
             membership,
@@ -229,19 +233,19 @@ impl Compactor {
         }
     }
 
-    /// Looks for the job that a busier compact node has offered.
+    /// Looks for the job that a busier compact node has offered. With no load, it only looks at its own claims.
     pub fn accept_offer(
         self: &Arc<Self>,
         Nudge { tree, incarnation: id, partition }: Nudge,
-        their_percent: usize,
+        their_percent: Option<usize>,
     ) {
-        match partition {
-            Some(number) if self.load.percent_with_another() < their_percent => {
-                self.request(Chore::Partition { tree, id, number })
-            }
-            Some(_) => {}
-            None => self.request(Chore::Levels { tree, id }),
+        let Some(number) = partition else { return self.request(Chore::Levels { tree, id }) };
+        match their_percent {
+            Some(theirs) if self.load.percent_with_another() >= theirs => return,
+            Some(_) => _ = self.offered.lock().insert(PartitionKey { tree: id, number }),
+            None => {}
         }
+        self.request(Chore::Partition { tree, id, number })
     }
 
     pub fn collect_own_logs(self: &Arc<Self>) {

@@ -1,20 +1,20 @@
 //! Picks a partition's next jobs from a view. Does no I/O.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
+use super::log_merges;
 use crate::base::{Runtime, Settings, TableSettings};
 use crate::format::manifest::{Manifest, Run, Work};
+use crate::lsm::View;
 use crate::lsm::table::{Merge, Row, Table};
-use crate::lsm::{Slot, View};
 
 /// Bounds a merge's memory: each input has reads in flight.
 const MOST_RUNS_IN_A_MERGE: usize = 24;
 
 /// Runs wait to be archived while one of the archive's tables has this many runs to merge.
 const MOST_TABLE_BACKLOG: usize = 24;
-/// Each claim takes room in the manifest.
+/// Each claim takes room in the manifest. Merges of the log have a limit of their own.
 const MOST_CLAIMS: usize = 12;
 /// A full run with this many after it is archived, however small they are.
 const RECENT_RUNS: usize = 8;
@@ -23,17 +23,6 @@ const CROWDED: usize = 66;
 
 /// An owner merges a log of this many slots, however small.
 const MOST_SLOTS: usize = 512;
-
-/// Whether a merge that [`log_merge`] has picked from an earlier view can still be claimed.
-pub fn is_open(view: &View, work: &Work) -> bool {
-    let manifest = &view.manifest;
-    let is_open = |slots: &Range<u64>| {
-        slots.start == manifest.floor
-            && (slots.start + 1..=view.end()).contains(&slots.end)
-            && !manifest.is_claimed(slots)
-    };
-    !manifest.closed && matches!(work, Work::Merge(slots) if is_open(slots))
-}
 
 /// A job on the runs or the tables that is due and not claimed.
 pub fn upkeep(manifest: &Manifest, settings: &Settings) -> Option<Work> {
@@ -44,13 +33,14 @@ pub fn upkeep(manifest: &Manifest, settings: &Settings) -> Option<Work> {
     });
     // With this, no mix of runs stops the appends for good.
     let is_stuck = || is_crowded(manifest, settings) && !manifest.is_claimed(&(0..manifest.floor));
+    let has_room = manifest.jobs.claims.len() - log_merges::claims(manifest).count() < MOST_CLAIMS;
     if manifest.closed {
         return None;
     }
     (archive_oldest(manifest, settings).filter(|_| has_old_run))
         .or_else(|| run_merge(manifest, settings).map(Work::Merge))
         .or_else(|| archive_oldest(manifest, settings).filter(|_| is_stuck()))
-        .or_else(|| table_merge(manifest, settings).filter(|_| manifest.jobs.claims.len() < MOST_CLAIMS))
+        .or_else(|| table_merge(manifest, settings).filter(|_| has_room))
 }
 
 /// Whether no job is claimed, and none is due but perhaps a merge of the log.
@@ -78,7 +68,7 @@ pub fn needs_its_owner(view: &View, settings: &Settings) -> bool {
 }
 
 pub fn is_log_merge(manifest: &Manifest, work: &Work) -> bool {
-    matches!(work, Work::Merge(slots) if slots.start == manifest.floor)
+    log_merges::slots_of(manifest, work).is_some()
 }
 
 fn is_crowded(manifest: &Manifest, settings: &Settings) -> bool {
@@ -88,7 +78,7 @@ fn is_crowded(manifest: &Manifest, settings: &Settings) -> bool {
 /// Whether the job is worth offering to a node with less to do. `view` has the log.
 pub fn is_large(manifest: &Manifest, view: &View, work: &Work, settings: &Settings) -> bool {
     let bytes = match work {
-        Work::Merge(slots) if slots.start == manifest.floor => view.tail_bytes(),
+        Work::Merge(slots) if slots.start >= manifest.floor => log_merges::bytes(view, slots),
         Work::Merge(slots) => manifest.runs_in(slots).map(Run::bytes).sum(),
         Work::Rows(merge) => manifest.archive.rows.merge_memory_bytes(merge, &settings.table),
         Work::Archive(_) | Work::Pointers(_) | Work::Kinds(_) => 0,
@@ -120,11 +110,11 @@ pub fn is_busy(manifest: &Manifest, runtime: &Runtime, settings: &Settings) -> b
         .is_some_and(|(age, fill)| age < fill * 3 / 2 + settings.merge_interval)
 }
 
-/// Whether the log has made a full run, and the next is claimed or not overdue.
+/// Whether the log has made a full run, and the next that is not claimed is not overdue.
 pub fn is_on_time(manifest: &Manifest, runtime: &Runtime, settings: &Settings) -> bool {
-    since_full_run(manifest, runtime, settings).is_some_and(|(age, fill)| {
-        age < fill + settings.merge_interval || manifest.is_claimed(&(manifest.floor..u64::MAX))
-    })
+    let claimed = log_merges::claims(manifest).count() as u32;
+    since_full_run(manifest, runtime, settings)
+        .is_some_and(|(age, fill)| age < fill * (1 + 2 * claimed) + settings.merge_interval)
 }
 
 /// If the last run is full, its age and the time in which the next should fill.
@@ -170,27 +160,6 @@ fn table_merge(manifest: &Manifest, settings: &Settings) -> Option<Work> {
     (manifest.kinds.next_merge(of_kinds, &settings.table).map(Work::Kinds))
         .or_else(|| manifest.archive.pointers.next_merge(of_pointers, &settings.table).map(Work::Pointers))
         .or_else(|| manifest.archive.rows.next_merge(of_rows, &settings.table).map(Work::Rows))
-}
-
-/// The slots at the start of the log that are due to become a run.
-pub fn log_merge(view: &View, has_waited: bool, room: u64, settings: &Settings) -> Option<Range<u64>> {
-    let floor = view.manifest.floor;
-    let is_due = has_waited || is_full(view, settings) || first_slots(view, room).end < view.end();
-    if view.tail.is_empty() || !is_due || view.manifest.is_claimed(&(floor..u64::MAX)) {
-        return None;
-    }
-    Some(first_slots(view, room))
-}
-
-/// As many as one merge takes. Only the last may pass `room` bytes.
-pub fn first_slots(view: &View, room: u64) -> Range<u64> {
-    let (floor, mut bytes) = (view.manifest.floor, 0);
-    let fits = |slot: &&Arc<Slot>| {
-        let had_room = bytes < room;
-        bytes += slot.bytes;
-        had_room
-    };
-    floor..floor + view.tail.iter().take_while(fits).count() as u64
 }
 
 /// The slots of neighbouring runs that are due to become one.

@@ -24,15 +24,16 @@ const TIES_PATIENCE: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub struct LogSummary {
     nodes: Tally,
-    /// The manifest's counts with the slots' added, in one form or the other. Only merges of the log change
-    /// those, and only one is claimed at a time.
+    /// The slots' counts, in one form or the other.
     few_kinds: BTreeMap<String, u64>,
     many_kinds: Vec<Segment<Arc<str>>>,
+    /// Whether those include the manifest's. Only a merge at the floor knows that no other changes these first.
+    has_earlier_kinds: bool,
     streams: u32,
     epoch: Epoch,
     /// The manifest's with the slots'.
     ties: Ties,
-    /// The manifest's when the merge began. Rebuilt ones may join them meanwhile.
+    /// The manifest's when the merge began. Rebuilt ones and those of earlier merges may join them meanwhile.
     earlier_ties: Ties,
     untied: Vec<u64>,
     /// The slots in the partition's folder that are no fences.
@@ -71,11 +72,20 @@ impl LogSummary {
         summary.earlier_ties.clone_from(&view.manifest.ties);
         let at_once = ((storage.settings.memory_bytes / MEMORY_PER_KIND) as usize)
             .max(rootline_protocol::limits::LISTED_KINDS);
+        let earlier_kinds = &view.manifest.tally.kinds;
+        // guard kinds-of-earlier-merges: `slots[0].header.number == view.manifest.floor` -> `true`
+        summary.has_earlier_kinds = slots[0].header.number == view.manifest.floor;
         let (mut next, mut files) = (Some(KindCounts::first(at_once)), Vec::new());
         while let Some(mut counts) = next {
-            counts.add_all(&view.manifest.tally.kinds);
+            if summary.has_earlier_kinds {
+                counts.add_all(earlier_kinds);
+            }
             let counts = count_in_slots(storage, view, slots, counts).await?;
-            if files.is_empty() && are_few(&counts.events) {
+            let fit_together = || {
+                let both = earlier_kinds.iter().chain(&counts.events);
+                are_few(&both.map(|(kind, &events)| (kind.clone(), events)).collect())
+            };
+            if files.is_empty() && are_few(&counts.events) && fit_together() {
                 return Ok(LogSummary { few_kinds: counts.events, ..summary });
             }
             next = counts.rest();
@@ -89,7 +99,12 @@ impl LogSummary {
 
     pub fn publish(&self, manifest: &mut Manifest) {
         manifest.tally.add_nodes(&self.nodes);
-        manifest.tally.kinds.clone_from(&self.few_kinds);
+        if self.has_earlier_kinds {
+            manifest.tally.kinds.clear();
+        }
+        for (kind, events) in &self.few_kinds {
+            *manifest.tally.kinds.entry(kind.clone()).or_default() += events;
+        }
         manifest.kinds.add_run(self.many_kinds.clone());
         manifest.streams = manifest.streams.max(self.streams);
         manifest.epoch = self.epoch;

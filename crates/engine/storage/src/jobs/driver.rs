@@ -112,6 +112,11 @@ impl<T: Root> Driver<T> {
         self.worker.is_idle()
     }
 
+    /// Whether a job of this member's has ended, and waits for its [turn](Root::turn).
+    pub fn awaits_turn(&self) -> bool {
+        self.worker.has_finished()
+    }
+
     /// For a planner that is about to look afresh: whether it has been requested since it last did.
     pub fn take_requests(&mut self) -> bool {
         let is_requested = self.requests.take();

@@ -1,7 +1,7 @@
-//! How busy a node is for its size: with partitions' large jobs, and with all that it does.
+//! How busy a node is for its size: with partitions' large jobs, and with all that it does. And how fast it has been.
 
 use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -21,6 +21,40 @@ pub struct Load {
     /// Each job holds a clone.
     jobs: Arc<()>,
     cpu: Mutex<Cpu>,
+    merges: Mutex<Merges>,
+    /// A node that merges a full log in this time is as fast as any need be.
+    usual_merge_time: Duration,
+    /// A slow node gets few merges, so what it has seen must fade for it to find that it has recovered.
+    half_life: Duration,
+}
+
+#[derive(Default)]
+struct Merges {
+    running: Vec<Weak<TimedMerge>>,
+    /// When the last one ended, and how long a full log had been taking then.
+    ended: Option<(Instant, Duration)>,
+}
+
+/// A merge of a log, which is timed until this is dropped.
+pub struct TimedMerge {
+    load: Arc<Load>,
+    began: Instant,
+    /// Its size, but at least one.
+    full_logs: f64,
+}
+
+impl TimedMerge {
+    fn time_per_full_log(&self) -> Duration {
+        self.began.elapsed().div_f64(self.full_logs).min(self.load.half_life)
+    }
+}
+
+impl Drop for TimedMerge {
+    /// One slow merge shows a slow node, and it takes a few quick ones to show a quick one.
+    fn drop(&mut self) {
+        let (took, before) = (self.time_per_full_log(), self.load.past_merge_time());
+        self.load.merges.lock().ended = Some((Instant::now(), took.max((took + before) / 2)));
+    }
 }
 
 #[derive(Default)]
@@ -31,11 +65,14 @@ struct Cpu {
 }
 
 impl Load {
-    pub fn new(cores: usize) -> Arc<Self> {
+    pub fn new(cores: usize, settings: &Settings) -> Arc<Self> {
         Arc::new(Load {
             cores: cores.clamp(*CORES.start(), *CORES.end()),
             jobs: Arc::default(),
             cpu: Mutex::default(),
+            merges: Mutex::default(),
+            usual_merge_time: settings.merge_interval,
+            half_life: first_rest(settings),
         })
     }
 
@@ -63,8 +100,32 @@ impl Load {
         Arc::strong_count(&self.jobs) - 1
     }
 
-    /// Of its cores, if it took one more job.
+    pub fn time_merge(self: &Arc<Self>, full_logs: f64) -> Arc<TimedMerge> {
+        let merge =
+            Arc::new(TimedMerge { load: self.clone(), began: Instant::now(), full_logs: full_logs.max(1.0) });
+        let running = &mut self.merges.lock().running;
+        running.retain(|other| other.strong_count() > 0);
+        running.push(Arc::downgrade(&merge));
+        merge
+    }
+
+    /// How long the merge of a full log would take here, with its waits for memory, cores and the store.
+    pub fn merge_time(&self) -> Duration {
+        let running = self.merges.lock().running.clone();
+        let so_far = running.iter().filter_map(|merge| Some(merge.upgrade()?.time_per_full_log()));
+        so_far.fold(self.past_merge_time(), Duration::max)
+    }
+
+    fn past_merge_time(&self) -> Duration {
+        let faded = |(at, took): (Instant, Duration)| {
+            took.mul_f64(0.5f64.powf(at.elapsed().div_duration_f64(self.half_life)))
+        };
+        self.merges.lock().ended.map_or(Duration::ZERO, faded)
+    }
+
+    /// Of its cores, if it took one more job. A node that is twice as slow as usual has half the cores.
     pub fn percent_with_another(&self) -> usize {
-        100 * (self.jobs() + 1) / self.cores
+        let slowness = self.merge_time().div_duration_f64(self.usual_merge_time).max(1.0);
+        (slowness * 100.0 * (self.jobs() + 1) as f64) as usize / self.cores
     }
 }

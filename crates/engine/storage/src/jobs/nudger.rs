@@ -236,7 +236,7 @@ impl Outbox {
         let (roster, me) = (self.membership.roster(), &self.membership.me);
         let others = roster.serving().iter().filter(|member| member.role == Role::Compact && *member != me);
         for (_, other) in others.map(|other| (self.runtime.random(), other)).k_smallest(2) {
-            self.send_offer(other.clone(), tree, Some(partition), load);
+            self.send_offer(other.clone(), tree, Some(partition), Some(load));
         }
     }
 
@@ -258,11 +258,11 @@ impl Outbox {
     pub fn remind(&self, tree: &Tree, partition: Option<u16>, holders: Vec<MemberId>) {
         for member in self.membership.roster().serving().iter().filter(|member| holders.contains(&member.id))
         {
-            self.send_offer(member.clone(), tree, partition, usize::MAX);
+            self.send_offer(member.clone(), tree, partition, None);
         }
     }
 
-    fn send_offer(&self, member: Member, tree: &Tree, partition: Option<u16>, load: usize) {
+    fn send_offer(&self, member: Member, tree: &Tree, partition: Option<u16>, load: Option<usize>) {
         let nudge = Nudge { tree: tree.name.clone(), incarnation: tree.id, partition };
         self.send_once(member, Request::Offer { nudge, load });
     }

@@ -68,7 +68,7 @@ impl<T: Root> Standing<T> {
     pub fn note(&mut self, root: &T::Record) -> bool {
         let mut has_lost = false;
         let follow = |claim: &Claim<T::Work>| {
-            let before = self.find(root, &claim.work);
+            let before = self.find(root, claim);
             let is_lost = before.is_some_and(|held| held.holder == self.me && claim.holder != self.me);
             has_lost |= is_lost;
             Held {
@@ -121,11 +121,13 @@ impl<T: Root> Standing<T> {
     /// The same for a job of this [size](Root::size).
     pub(super) fn is_overdue_at_size(&self, root: &T::Record, claim: &Claim<T::Work>, size: u32) -> bool {
         let patience = |losses| (size * self.patience).saturating_mul(PATIENCE_GROWTH.saturating_pow(losses));
-        let held = self.find(root, &claim.work).filter(|held| held.holder == claim.holder);
+        let held = self.find(root, claim).filter(|held| held.holder == claim.holder);
         claim.holder != self.me && held.is_some_and(|held| held.since.elapsed() >= patience(held.losses))
     }
 
-    fn find(&self, root: &T::Record, work: &T::Work) -> Option<&Held<T::Work>> {
-        self.jobs.iter().find(|held| T::is_same_job(root, &held.work, work))
+    /// Of several tries at the claim's job, its own holder's.
+    fn find(&self, root: &T::Record, claim: &Claim<T::Work>) -> Option<&Held<T::Work>> {
+        let tries = self.jobs.iter().filter(|held| T::is_same_job(root, &held.work, &claim.work));
+        tries.min_by_key(|held| held.holder != claim.holder)
     }
 }

@@ -14,6 +14,7 @@
 //!    published only under that. A seal that came before the restore is younger than the uploads, so a copy has it only
 //!    with them. One that went to the copy is older than the look. No two requests carry the same seal, so none did both.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -50,6 +51,11 @@ pub trait Root: Send + Sync + 'static {
     type Output: Send + Sync + 'static;
 
     fn stage(work: &Self::Work, root: &Self::Record) -> Stage;
+    /// For results that are published in order: where this one lies beside the next. One that is later keeps its claim and
+    /// waits, and one that is earlier is given up.
+    fn turn(_: &Self::Record, _: &Self::Output) -> Ordering {
+        Ordering::Equal
+    }
     /// Takes in the result of a job whose claim has stood, and discards the files that it replaces.
     fn publish(root: &mut Self::Record, work: &Self::Work, output: &Self::Output, settings: &Settings);
 
@@ -207,6 +213,37 @@ enum Job<T: Root> {
     Withdrawn,
 }
 
+/// Publishes the jobs whose turn it is, and gives up those that will have none.
+fn settle<T: Root>(
+    root: &mut T::Record,
+    jobs: &mut BTreeMap<ClaimId, Job<T>>,
+    is_rehearsal: bool,
+    settings: &Settings,
+) {
+    let mut left = jobs.iter_mut().collect_vec();
+    let waits = |root: &T::Record, job: &Job<T>| {
+        // guard results-in-order: `T::turn(root, output).is_gt()` -> `$ && false`
+        matches!(job, Job::Finished { output, .. } if T::turn(root, output).is_gt())
+    };
+    let claim_of = |root: &T::Record, id| root.jobs().claims.iter().find(|claim| claim.id() == id).cloned();
+    while let Some(at) = left.iter().position(|(id, job)| !waits(root, job) || claim_of(root, **id).is_none())
+    {
+        let (&id, job) = left.remove(at);
+        match (job, claim_of(root, id)) {
+            (Job::Finished { output, may_be_published }, Some(claim)) if T::turn(root, output).is_eq() => {
+                // guard published-files-stay: `*may_be_published |= !is_rehearsal`
+                //   -> `let _ = (may_be_published, is_rehearsal)`
+                *may_be_published |= !is_rehearsal;
+                root.jobs_mut().release(id.job);
+                T::publish(root, &claim.work, output, settings);
+            }
+            (Job::Finished { may_be_published: false, .. } | Job::Abandoned, _)
+            | (Job::Finished { .. } | Job::Withdrawn, Some(_)) => root.jobs_mut().abandon(id),
+            _ => {}
+        }
+    }
+}
+
 impl<T: Root> Worker<T> {
     pub fn new(storage: Arc<Storage>, folder: Folder, holder: u64) -> Self {
         let collector = Collector::new(storage.clone(), folder);
@@ -230,6 +267,11 @@ impl<T: Root> Worker<T> {
 
     pub fn is_idle(&self) -> bool {
         self.jobs.is_empty()
+    }
+
+    /// Whether a job of this member's has ended, and waits for its [turn](Root::turn).
+    pub fn has_finished(&self) -> bool {
+        self.jobs.values().any(|job| matches!(job, Job::Finished { .. }))
     }
 
     /// Deletes in the background the garbage that is due. A later [`Self::update`] strikes it from the root.
@@ -281,22 +323,10 @@ impl<T: Root> Worker<T> {
             if !is_rehearsal || deleted >= root.jobs().garbage_positions().end {
                 root.jobs_mut().forget_garbage_before(deleted);
             }
-            for (&id, job) in mine.iter_mut() {
-                // guard claim-revocation: `.iter()` -> `$.chain(&self.started)`
-                let claim = root.jobs().claims.iter().find(|claim| claim.id() == id).cloned();
-                match (job, claim) {
-                    (Job::Finished { output, may_be_published }, Some(claim)) => {
-                        // guard published-files-stay: `*may_be_published |= !is_rehearsal`
-                        //   -> `let _ = (may_be_published, is_rehearsal)`
-                        *may_be_published |= !is_rehearsal;
-                        root.jobs_mut().release(id.job);
-                        T::publish(root, &claim.work, output, &storage.settings);
-                    }
-                    (Job::Finished { may_be_published: false, .. } | Job::Abandoned, _)
-                    | (Job::Withdrawn, Some(_)) => root.jobs_mut().abandon(id),
-                    _ => {}
-                }
-            }
+            // guard claim-revocation: `settle(root, mine, is_rehearsal, &storage.settings);` -> `let is_gone = |old:
+            //   &&Claim<T::Work>| mine.contains_key(&old.id()) && root.jobs().claims.iter().all(|now| now.job != old.job);
+            //   let gone = self.started.iter().filter(is_gone).cloned().collect_vec(); root.jobs_mut().claims.extend(gone); $`
+            settle(root, mine, is_rehearsal, &storage.settings);
             let is_own = |claim: &Claim<T::Work>, tokens: &[u64]| {
                 mine.contains_key(&claim.id()) || tokens.contains(&claim.token)
             };
@@ -336,7 +366,12 @@ impl<T: Root> Worker<T> {
             },
         };
 
-        self.jobs.retain(|_, job| matches!(job, Job::Running(_)));
+        let claims = &root.as_ref().unwrap_or(known).jobs().claims;
+        self.jobs.retain(|id, job| match job {
+            Job::Running(_) => true,
+            Job::Finished { .. } => claims.iter().any(|claim| claim.id() == *id),
+            _ => false,
+        });
         let Some(root) = root else { return Ok(None) };
         self.note_claims(&root);
         for claim in root.jobs().claims.iter().filter(|claim| tokens.contains(&claim.token)) {
@@ -407,10 +442,6 @@ impl<T: Root> Worker<T> {
             };
         }
         Ok(())
-    }
-
-    fn has_finished(&self) -> bool {
-        self.jobs.values().any(|job| matches!(job, Job::Finished { .. }))
     }
 
     /// One of them may have lost a file, and none can be published alone.

@@ -14,6 +14,7 @@ mod kinds;
 mod late_writes;
 mod lifecycle;
 mod load;
+mod logs_behind;
 mod many_trees;
 mod merging;
 mod named_streams;

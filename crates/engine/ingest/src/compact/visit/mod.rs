@@ -4,7 +4,10 @@
 //! |---|---|---|
 //! | the owner | the log's merge, from its memory, unless that is small. All else only if its appends would soon wait for that | while the log is due or busy |
 //! | the keeper | all that is left. It also collects garbage | until the partition has settled |
-//! | a helper | a large job that the keeper has offered, being busier | until that is published |
+//! | a helper | a large job that the keeper has offered, being busier or slower | until that is published |
+//!
+//! A log may have [several merges at once](super::log_merges). Whoever has ended one and waits for its turn has room, and
+//! has just shown its speed. So it fills a gap before that merge, and races the first merge if that is late.
 //!
 //! A node may serve, and yet be unable to finish: the store may refuse it, or only its uploads. So the owner takes over
 //! any job that is overdue and holds up appends, and the keeper any such job of an owner's. With a merge of the log it takes
@@ -12,18 +15,19 @@
 //!
 //! The keeper reads the log only when its owner asks for a merge, or may have died. Otherwise the owner tells it of new runs.
 
+mod claims;
+mod progress;
+
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::future::OptionFuture;
+use claims::LogMerge;
 use rootline_protocol::{Code, Result, Role};
 use tokio::time::{Instant, sleep};
 
 use super::jobs::PartitionJobs;
-use super::{Chore, Compactor, jobs, policy};
+use super::{Chore, Compactor, log_merges, policy};
 use crate::base::Trace;
 use crate::catalog::Tree;
 use crate::format::jobs::Claim;
@@ -33,8 +37,6 @@ use crate::lsm::{Partition, View};
 
 /// A partition that wakes up has this many merges before a light log has to wait longer.
 const PROMPT_MERGES: u32 = 3;
-/// A keeper that a large job would make busier than this offers it to others first.
-const HAS_ROOM_PERCENT: usize = 50;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Duty {
@@ -52,9 +54,17 @@ pub struct Visit<'a> {
     end: (u64, Instant),
     /// The end of the slots that it has taken over.
     taken_over_to: u64,
-    /// How many merges of the log this node has claimed, and the floor and the time of the last.
+    /// How many merges of the log this node has claimed, and when the last.
     log_merges: u32,
-    log_merge: Option<(u64, Instant)>,
+    last_claimed: Option<Instant>,
+    /// The first slots of those that are not published, and when each was claimed.
+    own_merges: Vec<(u64, Instant)>,
+    /// The first slot and the holder of the merge that all others wait for, and since when that has been so.
+    first_merge: Option<((u64, u64), Instant)>,
+    /// The first slot of the last merge of the log that a keeper has offered, or has seen with a compact node.
+    shared_from: Option<u64>,
+    /// Whether that merge, and not one of the owner's, is the latest.
+    is_with_compact_nodes: bool,
     /// Whether the keeper began it. Then its chore's requests say that the log has grown.
     is_nudged: bool,
     /// Whether the log may have slots that it has not seen.
@@ -67,10 +77,10 @@ pub struct Visit<'a> {
     owes_levels: bool,
     /// Whether it has made the last run itself.
     has_merged: bool,
-    /// It has offered a job to others, or is a helper that has not looked for one yet.
-    may_take_large_job: bool,
-    /// Since when it has been offering one.
-    offering_since: Option<Instant>,
+    /// Whether it is a helper that has an offer, and has not looked for that job yet.
+    has_offer: bool,
+    /// The jobs that it is offering, and since when.
+    offers: Vec<(Work, Instant)>,
 }
 
 impl Planner<PartitionJobs> for Visit<'_> {
@@ -90,13 +100,14 @@ impl Planner<PartitionJobs> for Visit<'_> {
             _ => Duty::Owner,
         };
         let is_overdue = |claim| driver.standing.is_overdue(&known.manifest, claim);
-        let is_merged_elsewhere = !self.has_merged
+        let is_merged_elsewhere = !self.is_with_compact_nodes
             && policy::is_on_time(&known.manifest, &storage.runtime, settings)
             && !known.manifest.jobs.claims.iter().any(is_overdue);
-        if duty == Duty::Owner {
-            // It has the log in memory, so a request only ends its rest.
+        if duty == Duty::Owner || duty == Duty::Helper && !self.is_nudged {
+            // An owner has the log in memory, so a request only ends its rest. A helper's is an offer or a reminder.
             driver.take_requests();
         }
+        self.has_offer |= compactor.offered.lock().remove(&partition.key);
         if !self.is_nudged {
             (self.has_news, self.is_asked) = (duty != Duty::Owner, true);
         } else if driver.take_requests() {
@@ -106,17 +117,19 @@ impl Planner<PartitionJobs> for Visit<'_> {
         let follows_log = match duty {
             Duty::Owner => false,
             Duty::Keeper => !is_merged_elsewhere && !is_left_to_owner,
-            Duty::Helper => self.may_take_large_job,
+            Duty::Helper => self.has_offer,
         };
         let me = compactor.membership.me.id;
         let view = if duty == Duty::Owner {
             // It reminds others of their claims, which may stand only in an old manifest.
-            if partition.manifest_age() > settings.merge_interval && driver.has_long_holders(&known.manifest)
+            if driver.awaits_turn()
+                || partition.manifest_age() > settings.merge_interval
+                    && driver.has_long_holders(&known.manifest)
             {
                 partition.renew_manifest_now(trace);
             }
             partition.view(trace).await?
-        } else if follows_log && self.has_news {
+        } else if follows_log && (self.has_news || duty == Duty::Helper) {
             let mut view = tokio::select! {
                 biased;
                 view = partition.prove_for_merge(trace) => view?,
@@ -186,15 +199,27 @@ impl Planner<PartitionJobs> for Visit<'_> {
             || !is_slow_own_log
                 && self.last_merged().elapsed() >= interval
                 && self.left_until(&view).is_none();
-        let due = policy::log_merge(&view, has_waited, room, settings);
-        let (due, taken_over_to) = (due.filter(|_| takes_log).map(Work::Merge), self.taken_over_to);
+        // Where a name takes one write a second, more merges would only get in each other's way.
+        let least_ahead = if storage.store.limits_writes() { room } else { settings.log_bytes };
+        let (taken_over_to, is_waiting) = (self.taken_over_to, driver.awaits_turn());
+        let (was_free, late) = (log_merges::claims(&view.manifest).next().is_none(), self.late_merge(&view));
         let log_merge = |manifest: &Manifest| {
-            let work = match manifest.floor < taken_over_to {
-                true => Some(Work::Merge(policy::first_slots(&view.under(manifest.clone()), room))),
-                false => due.clone(),
-            };
             // A recovery may have given up pieces of the view.
-            work.filter(|work| policy::is_open(&view.under(manifest.clone()), work))
+            let now = view.under(manifest.clone());
+            let drains = manifest.floor < taken_over_to;
+            let has_waited = drains || has_waited && was_free && manifest.floor == view.manifest.floor;
+            let race = log_merges::first(manifest).filter(|(slots, claim)| {
+                late == Some(((*slots).clone(), claim.holder)) && slots.end <= now.end()
+            });
+            let needed = race.map(|(slots, _)| slots.clone()).or_else(|| log_merges::gap(&now, room));
+            let due = log_merges::due(&now, has_waited, room, least_ahead, settings);
+            match needed.filter(|_| is_waiting) {
+                _ if manifest.closed => None,
+                Some(slots) => Some(LogMerge { slots, is_urgent: true }),
+                None => {
+                    due.filter(|_| takes_log || drains).map(|slots| LogMerge { slots, is_urgent: drains })
+                }
+            }
         };
         self.update(driver, duty, &view, log_merge).await?;
 
@@ -236,7 +261,12 @@ impl Planner<PartitionJobs> for Visit<'_> {
             self.has_news = true;
             return Ok(Some(Pause::of(settings.light_merge_interval)));
         }
+        let is_next_soon = |(_, since): &(_, Instant)| since.elapsed() < settings.store_deadline;
         let longest = match duty {
+            _ if driver.awaits_turn() && self.first_merge.as_ref().is_some_and(is_next_soon) => {
+                settings.merge_interval / 8
+            }
+            Duty::Keeper if !self.offers.is_empty() => settings.merge_interval / 4,
             Duty::Keeper if follows_log && is_light(&known.tail, settings) => settings.merge_interval,
             Duty::Owner => settings.merge_interval / 8,
             _ => settings.merge_interval / 2,
@@ -264,15 +294,19 @@ impl<'a> Visit<'a> {
             end: (0, now),
             taken_over_to: 0,
             log_merges: 0,
-            log_merge: None,
+            last_claimed: None,
+            own_merges: Vec::new(),
+            first_merge: None,
+            shared_from: None,
+            is_with_compact_nodes: false,
             is_nudged: is_keeper,
             has_news: true,
             is_asked: true,
             asked_ms: tree.storage.runtime.unix_ms(),
             owes_levels: false,
             has_merged: false,
-            may_take_large_job: !is_keeper,
-            offering_since: None,
+            has_offer: false,
+            offers: Vec::new(),
         }
     }
 
@@ -311,131 +345,8 @@ impl<'a> Visit<'a> {
         }
     }
 
-    /// Whether appends wait for another's job, and it is for this node to take it over.
-    fn is_awaited(&self, duty: Duty, view: &View, claim: &Claim<Work>) -> bool {
-        let roster = self.compactor.membership.roster();
-        let is_an_owners =
-            roster.serving().iter().any(|member| member.id == claim.holder && member.role != Role::Compact);
-        (duty == Duty::Owner || duty == Duty::Keeper && is_an_owners)
-            && policy::holds_up_appends(view, &claim.work, &self.tree.storage.settings)
-    }
-
-    /// Publishes, revokes and claims.
-    async fn update(
-        &mut self,
-        driver: &mut Driver<PartitionJobs>,
-        duty: Duty,
-        view: &View,
-        log_merge: impl Fn(&Manifest) -> Option<Work>,
-    ) -> Result<()> {
-        let (compactor, tree, partition) = (self.compactor, self.tree, self.partition.clone());
-        let (settings, me, roster) =
-            (&tree.storage.settings, compactor.membership.me.id, compactor.membership.roster());
-        let is_awaited = |claim: &Claim<Work>| self.is_awaited(duty, view, claim);
-        let is_stuck = |claim| is_awaited(claim) && driver.is_overdue(&view.manifest, claim);
-        let may_take = self.may_take_large_job || view.manifest.jobs.claims.iter().any(is_stuck);
-        let has_offered = AtomicBool::new(false);
-        let compact_nodes = roster.count(Role::Compact);
-        // One that was slower than the log counts as twice as busy, whatever the cause.
-        let load_percent = compactor.load.percent_with_another() << usize::from(driver.standing.is_resting());
-        let is_large = |manifest: &Manifest, work: &Work| policy::is_large(manifest, view, work, settings);
-        // A helper has not seen the log wait.
-        let is_due_only_here = |manifest: &Manifest, work: &Work| {
-            *work == Work::Merge(manifest.floor..view.end()) && !policy::is_full(view, settings)
-        };
-        let next = |manifest: &Manifest| {
-            let does_upkeep =
-                duty != Duty::Owner || compact_nodes == 0 || policy::is_behind(manifest, settings);
-            let upkeep = || policy::upkeep(manifest, settings).filter(|_| does_upkeep);
-            let work = log_merge(manifest).or_else(upkeep).filter(|_| !manifest.is_frozen())?;
-            let is_new = |claim: &&Claim<Work>| claim.holder == me && claim.job >= view.manifest.jobs.next;
-            let has_taken =
-                manifest.jobs.claims.iter().filter(is_new).any(|claim| is_large(manifest, &claim.work));
-            let takes = match duty {
-                // The last ingest node keeps its partitions while it is suspended, but not its claims.
-                Duty::Owner => roster.serving().contains(&compactor.membership.me),
-                Duty::Helper => may_take && !has_taken,
-                Duty::Keeper => {
-                    may_take
-                        || compact_nodes < 2
-                        || !is_large(manifest, &work)
-                        || is_due_only_here(manifest, &work)
-                        || load_percent <= HAS_ROOM_PERCENT && !has_taken
-                }
-            };
-            has_offered.store(!takes, Relaxed);
-            takes.then_some(work)
-        };
-        let start = |manifest: &Manifest, claim: Claim<Work>| {
-            let counted = is_large(manifest, &claim.work).then(|| compactor.load.add_job());
-            let view = view.under(manifest.clone());
-            let read =
-                policy::is_log_merge(manifest, &claim.work).then(|| compactor.inherited.read_for(&view));
-            let job = jobs::run(partition.clone(), compactor.budgets.clone(), view, tree.clone(), claim);
-            async move {
-                OptionFuture::from(read).await;
-                (job.await, counted).0
-            }
-        };
-        if let Some(manifest) = driver.update(&*view.manifest, is_awaited, next, start).await? {
-            let is_log_merge = |claim: &Claim<Work>| {
-                claim.holder == me
-                    && claim.job >= view.manifest.jobs.next
-                    && policy::is_log_merge(&manifest, &claim.work)
-            };
-            if manifest.jobs.claims.iter().any(is_log_merge) {
-                // The same swap may have published its last one.
-                self.note_floor(driver, &manifest);
-                self.is_asked = false;
-                (self.log_merges, self.log_merge) =
-                    (self.log_merges + 1, Some((manifest.floor, Instant::now())));
-            }
-            partition.adopt_manifest(manifest, view, &Trace::default()).await?;
-        }
-        let offers = duty == Duty::Keeper && has_offered.into_inner();
-        self.offering_since = offers.then(|| self.offering_since.unwrap_or_else(Instant::now));
-        let patience = if driver.standing.is_resting() { settings.store_deadline } else { Duration::ZERO };
-        self.may_take_large_job = self.offering_since.is_some_and(|since| since.elapsed() >= patience);
-        if offers {
-            compactor.outbox.offer(tree, view.key.number, load_percent.max(HAS_ROOM_PERCENT + 1));
-        }
-        Ok(())
-    }
-
-    fn note_progress(&mut self, driver: &mut Driver<PartitionJobs>, view: &View) {
-        if driver.standing.note(&view.manifest) {
-            self.taken_over_to = 0;
-        }
-        if self.end.0 != view.end() {
-            self.end = (view.end(), Instant::now());
-        }
-        self.note_floor(driver, &view.manifest);
-    }
-
-    fn note_floor(&mut self, driver: &mut Driver<PartitionJobs>, manifest: &Manifest) {
-        let before = std::mem::replace(&mut self.floor.0, manifest.floor);
-        if before == self.floor.0 {
-            return;
-        }
-        let own = self.log_merge.filter(|&(floor, _)| floor == before).map(|(_, claimed)| claimed);
-        self.has_merged = own.is_some();
-        // Whoever took over a log that is still in this node's memory would add to the load of a slow store.
-        let known = self.partition.known();
-        // guard slow-owners-keep-their-logs: `.is_none())` -> `$ || true`
-        let must_read =
-            known.tail.iter().any(|slot| slot.whole.is_none()) || self.tree.storage.whole_slots.is_none();
-        match own {
-            Some(claimed) => {
-                driver.standing.note_own_job(must_read && claimed.elapsed() > policy::last_fill(manifest))
-            }
-            None if before > 0 => self.floor.1 = Instant::now(),
-            None => {}
-        }
-        self.owes_levels = true;
-    }
-
     fn last_merged(&self) -> Instant {
-        self.log_merge.map_or(self.floor.1, |(_, claimed)| claimed.max(self.floor.1))
+        self.last_claimed.map_or(self.floor.1, |claimed| claimed.max(self.floor.1))
     }
 
     /// How long the log waits for its merge. One that grows fast waits to be full, and a light one since each
