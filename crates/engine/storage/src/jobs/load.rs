@@ -8,12 +8,19 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::standing::first_rest;
-use crate::base::{Runtime, Settings};
+use crate::base::{CpuTimes, CpuUse, Runtime, Settings};
 
 /// With one core, a job still computes while another waits for the store. Each job takes room in a manifest.
 const CORES: RangeInclusive<usize> = 2..=8;
-/// An owner that uses this share of its cores needs the rest for surges of appends.
+/// An owner that uses this share of the cores that others leave it needs the rest for surges of appends.
 const BUSY: f64 = 0.5;
+/// A node that is a small part of its machine's load probably shares it with the compact nodes. They would only have to
+/// read what it has in memory.
+const MOST_OF_OTHERS: f64 = 0.5;
+
+fn is_busy(CpuUse { own, all }: CpuUse) -> bool {
+    own > BUSY * (1.0 - (all - own).min(MOST_OF_OTHERS))
+}
 
 pub struct Load {
     /// About how many jobs it can run at once.
@@ -59,8 +66,7 @@ impl Drop for TimedMerge {
 
 #[derive(Default)]
 struct Cpu {
-    /// When its time was last read, and what that was.
-    reading: Option<(Instant, Duration)>,
+    reading: Option<CpuTimes>,
     busy_until: Option<Instant>,
 }
 
@@ -77,13 +83,12 @@ impl Load {
     }
 
     pub fn watch_cpu(&self, runtime: &Runtime, settings: &Settings) {
-        let (now, used, mut cpu) = (Instant::now(), runtime.busy_time(), self.cpu.lock());
-        let (then, before) = *cpu.reading.get_or_insert((now, used));
-        if now - then >= settings.light_merge_interval / 2 {
-            cpu.reading = Some((now, used));
-            if used.saturating_sub(before).div_duration_f64(now - then) > BUSY {
-                cpu.busy_until = Some(now + first_rest(settings));
-            }
+        let (now, mut cpu) = (Instant::now(), self.cpu.lock());
+        let before = *cpu.reading.get_or_insert_with(|| runtime.cpu_times());
+        if now - before.at >= settings.light_merge_interval / 2
+            && is_busy(cpu.reading.insert(runtime.cpu_times()).since(&before))
+        {
+            cpu.busy_until = Some(now + first_rest(settings));
         }
     }
 
@@ -128,4 +133,12 @@ impl Load {
         let slowness = self.merge_time().div_duration_f64(self.usual_merge_time).max(1.0);
         (slowness * 100.0 * (self.jobs() + 1) as f64) as usize / self.cores
     }
+}
+
+#[test]
+fn an_owner_is_busy_by_the_cores_that_are_left_to_it() {
+    let is_busy = |own, all| is_busy(CpuUse { own, all });
+    assert!(is_busy(0.6, 0.6) && !is_busy(0.4, 0.4), "it has its machine to itself");
+    assert!(is_busy(0.4, 0.75), "another program takes a third");
+    assert!(!is_busy(0.15, 1.0), "the whole cluster is on one machine");
 }
