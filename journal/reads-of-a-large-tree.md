@@ -53,16 +53,40 @@ All rows are from the same files and leaves. The counts vary by about one read f
 1. A lookup of a block read an index of each of its partition's recent runs, beside the archive. An ancestor is older than the leaf, so if the leaf is older than those runs, they now wait for the archive's answer. **This was kept.** It should gain more with more partitions, since paths then share fewer of those indexes.
 2. A row is seldom written again, so it may list a stretch in pieces that has a trunk by now. The query can first ask for the row of that stretch's end. Few such stretches have a trunk, and the others wait a round for nothing. It is only in the patch.
 
-The patch has a third change, which was never run on a load. A row ends at a node of level 19, whose own row goes on. If that node's cell is tiny, no job makes that row, and queries go on from a stale one.
+The patch has a third change, which was [tried and kept later](#the-rows-that-others-go-on-in). A row ends at a node of level 19, whose own row goes on. If that node's cell is tiny, no job makes that row, and queries go on from a stale one.
 That happened in my first load, whose rows' job did not wait. Its cold paths took 221 reads and 15 rounds. I estimate one such node in a hundred at full size.
 
 ## What would cut the largest part
 
-None of these was built.
+The first and the last were [tried later](#the-rows-that-others-go-on-in) in a simple form.
 
 - **Put a loose stay's nodes where its cell is,** once that cell has lasted. It would save more than half of a promotion's reads, and needs no lookup of a block.
 - **Promote half as often.** That halves the part, but a cell of this tree would then near the 3 million nodes of a giant.
 - **Let several jobs make trunks,** so that they lag by less. Even with no lag a path ends 16,384 nodes below its last high node on average, which is four promotions.
+
+## The rows that others go on in
+
+**Making the missing rows takes a cold path under such a node from 33 rounds to 11. Copies of loose stays gain nothing, and nor does a quicker job. The usual path is as it was.**
+
+[A second patch](reads-of-a-large-tree/trials.patch) scales the tree alike, and `TRIAL` chooses its changes. Six trees were loaded side by side on 32 cores. Each was asked for 50 cold paths, and then for 50 one after another.
+Every tree draws its own levels, and each was loaded once. So differences of a fifth mean nothing.
+
+| `TRIAL` | cold: reads, mean and most | of blocks | of runs | of trunks | rounds | one after another: reads | of blocks | rounds |
+|---|---|---|---|---|---|---|---|---|
+| none | 125, 210 | 47 | 20 | 30 | 10.1 | 39 | 21 | 7.0 |
+| `stays`: a loose stay of a lasting path gets a trunk of its own | 125, 235 | 38 | 26 | 34 | 9.6 | 38 | 16 | 6.5 |
+| `stays-all`: so does every loose stay in a new row | 128, 219 | 35 | 32 | 37 | 10.7 | 36 | 12 | 6.7 |
+| `quick`: the rows' job waits 0.6 s, and not 2.5 | 136, 236 | 53 | 25 | 32 | 11.7 | 63 | 36 | 7.7 |
+| `short`: rows end two levels lower, so that a path has about three ends | 235, 318 | 144 | 32 | 29 | **32.9** | 38 | 20 | 5.8 |
+| `short-ends`: the same, and the job makes the ends' rows | 162, 275 | 65 | 34 | 32 | **10.9** | 51 | 26 | 6.7 |
+
+- **The ends' rows were kept.** An end has no row if it is loose or its cell is tiny. Then its stretch gets no trunk either, and every cold path below it searches the blocks for each promotion. So it is not one path in a hundred that suffers, but all the paths of some trees.
+  The story `a_row_that_many_others_go_on_in_is_made_however_small_its_cell_is` finds 18 of 36 ends without a row before the change, and none after it. I did not look whether the tree `short` lacked one, so that cause of its 33 rounds is inferred.
+  The job makes at most one more row for each end. A stored tree gets the rows once it gains a top below that end.
+- **Copies of stays** took 4,600 and 10,300 more objects, beside 500 trunks. They save a fifth to a half of the reads of blocks, and add some of trunks. The total does not show it, and the cell beside each stay takes as many rounds as before.
+- **A quicker job** does not help, since the slow one already made 509 of the 520 trunks that were due. Whether it falls behind at full size is still not known.
+
+What stands in the way is the same: a cold path has about ten rounds, and over half of its reads are for the blocks and cells below its last trunk. Nothing here was run at full size, or on another shape.
 
 ## The query node's CPU
 

@@ -51,7 +51,7 @@ pub async fn rows_with_trunks(
     writer: &Writer,
 ) -> Result<(Made, Vec<u64>)> {
     let (rules, tops, mut drafts) = (&rules, &manifest.tops, BTreeMap::new());
-    let Made { rows, put_off } = rows_for(tree, manifest, tops, most_bytes / 4).await?;
+    let Made { rows, mut put_off } = rows_for(tree, manifest, tops, most_bytes / 4).await?;
     for row in rows {
         drafts.insert(row.cell, Draft { row, is_new: true });
     }
@@ -65,6 +65,13 @@ pub async fn rows_with_trunks(
         }
     }
     add_stored(tree, manifest, reach.keys().copied().collect(), &mut drafts).await?;
+    // A row goes on in that of its last exit. No window names that top if it is loose, or if its cell is tiny.
+    let ends = reach.keys().copied().filter(|top| !drafts.contains_key(&Cell::under(top.id).0)).collect_vec();
+    let of_ends = rows_for(tree, manifest, &ends, most_bytes / 4).await?;
+    put_off.extend(of_ends.put_off);
+    for row in of_ends.rows {
+        drafts.entry(row.cell).or_insert(Draft { row, is_new: true });
+    }
 
     // Nearly all of a path's rivals have died out a quarter of a cell further down.
     let (lasting, mut due) = (1 << rules.top_level.saturating_sub(2), BTreeMap::new());

@@ -46,6 +46,16 @@ fn spine_files(world: &World) -> Vec<String> {
     manifest(world).1.spine.segments().map(|segment| key_of(world, segment.name)).collect()
 }
 
+fn spine_rows(world: &World) -> Vec<SpineRow> {
+    let mut rows = Vec::new();
+    for segment in manifest(world).1.spine.segments() {
+        if let (Body::Rows { index_end }, key) = (&segment.body, key_of(world, segment.name)) {
+            rows.extend(decode_file(&world.store.bucket.lock().get(&key).unwrap().1, *index_end).unwrap());
+        }
+    }
+    rows
+}
+
 fn reads_runs(request: &Request) -> bool {
     request.reads(Object::Cells)
 }
@@ -155,6 +165,21 @@ fn a_path_that_was_promoted_often_comes_from_trunks_and_does_without_them() {
     });
 }
 
+/// A row ends after about 500 nodes here, and a third of the cells are too small for a window to name their tops.
+#[test]
+fn a_row_that_many_others_go_on_in_is_made_however_small_its_cell_is() {
+    stories(0..3, |world| async move {
+        let settings = Settings { stored_levels: [2, 3, 4, 9], ..with_usual_tables() };
+        let (tree, trunk) = bush(&world, settings, 100, 10).await;
+        let rows = spine_rows(&world).into_iter().unique_by(|row| row.cell).collect_vec();
+        let ends = rows.iter().filter_map(|row| row.links.last()).sorted().dedup_with_count();
+        let ends = ends.filter(|&(rows, _)| rows >= 5).map(|(_, &end)| end).collect_vec();
+        let lacking = ends.iter().filter(|&&end| rows.iter().all(|row| row.top() != Some(end))).collect_vec();
+        assert!(!ends.is_empty() && lacking.is_empty(), "{lacking:?} of {ends:?} have no row");
+        tree.path("query-0", trunk[95]).await.unwrap();
+    });
+}
+
 /// A climb reads the path's pages in each cell that the depths touch, and one cell can have a fifth of this path.
 #[test]
 fn the_last_nodes_of_a_path_cost_a_small_part_of_the_whole_and_others_cost_their_cells() {
@@ -248,13 +273,7 @@ fn the_row_of_another_cell_changes_no_answer() {
         fall_silent(&tree.cluster).await;
         tree.cluster.kill("compact-0");
 
-        let ((key, mut manifest), mut rows) = (manifest(&world), Vec::<SpineRow>::new());
-        for segment in manifest.spine.segments() {
-            let (Body::Rows { index_end }, key) = (&segment.body, key_of(&world, segment.name)) else {
-                continue;
-            };
-            rows.extend(decode_file(&world.store.bucket.lock().get(&key).unwrap().1, *index_end).unwrap());
-        }
+        let ((key, mut manifest), rows) = (manifest(&world), spine_rows(&world));
         let cells = BTreeSet::from_iter(rows.iter().map(|row| row.cell));
         assert!(cells.len() > 5, "{} rows", cells.len());
         let forged = Vec::from_iter(cells.iter().map(|&cell| SpineRow { cell, ..world.dice.pick(&rows) }));
