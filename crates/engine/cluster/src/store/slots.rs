@@ -52,7 +52,7 @@ impl Store {
         self.write(Class::Commit, path, bytes, checking_repeats(before_repeat, attempt)).await
     }
 
-    /// For a moment, the small requests that end a commit are each sent twice.
+    /// For a moment, the requests of a commit are each sent twice.
     pub fn hurry_commits(&self) {
         *self.0.traffic.awaited_slot.lock() = Some(tokio::time::Instant::now());
     }

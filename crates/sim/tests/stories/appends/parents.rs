@@ -148,10 +148,12 @@ fn a_busy_log_spends_more_requests_on_its_commits_only_while_writers_wait_for_ea
             let requests = world.store.requests_during(rounds).await;
             let [records, copies] =
                 [Object::Acks, Object::Slot].map(|sort| requests.iter().filter(|it| it.writes(sort)).count());
+            let keys = requests.iter().filter(|it| it.writes(Object::Slot)).map(|it| &it.key);
+            let keys = keys.collect::<std::collections::BTreeSet<_>>().len();
             assert_eq!(
-                3 * records > 2 * copies,
-                is_relayed,
-                "{records} records for {copies} copies of slots"
+                [3 * records > 2 * keys, 2 * copies > 3 * keys],
+                [is_relayed; 2],
+                "{records} records and {copies} writes for {keys} keys of slots"
             );
         }
     });

@@ -50,6 +50,9 @@ type Sender<'a> = &'a (dyn Fn() -> BoxFuture<'static, Attempt<Answer>> + Sync);
 const RETRIES: Backoff = Backoff::new(Duration::from_millis(10), PROMPT);
 /// A quota that is used up does not come back within a round trip.
 const THROTTLED_PAUSE: Duration = Duration::from_millis(100);
+/// A slot's first copy usually takes 50 ms on S3. If it takes longer than this, the owner's cores, its link or the store are
+/// full, and more bytes would only slow it further.
+const QUICK_FIRST_COPY: Duration = Duration::from_millis(80);
 /// What all nodes together have at a store in one lane, while stalls are usual there. Each is a connection, and a store
 /// that slows down under them would gather more and more.
 const MOST_AT_A_SLOW_STORE: usize = 4096;
@@ -325,15 +328,17 @@ impl Traffic {
         Ok((permits, transfer))
     }
 
-    /// Whether the request gets its hedge at once, since an awaited slot's acknowledgement waits for it: a record of the log's
-    /// end, or a look at a slot. The faster of two takes three fifths of the time. A slow store gets no more for it.
+    /// Whether the request gets its hedge at once, since an awaited slot's acknowledgement waits for it: a copy of the slot, a
+    /// record of the log's end, or a look at a slot. The faster of two takes three fifths of the time. A slow store gets no more for it.
     fn is_sent_twice(&self, request @ Request { class, bytes, is_write, .. }: Request) -> bool {
-        let ends_a_commit = match class {
-            Class::Commit => bytes < LARGE_BYTES && self.pacer.interval().is_zero(),
+        // guard slow-owners-send-slots-once (units): `took < QUICK_FIRST_COPY` -> `$ || true`
+        let has_room = || self.first_copies.lock().usual().is_some_and(|took| took < QUICK_FIRST_COPY);
+        let is_of_a_commit = || match class {
+            Class::Commit => self.pacer.interval().is_zero() && (bytes < LARGE_BYTES || has_room()),
             _ => class == Class::Record && !is_write && bytes == PRELUDE_BYTES as usize,
         };
-        ends_a_commit
-            && self.awaited_slot.lock().is_some_and(|cut| cut.elapsed() < PROMPT)
+        self.awaited_slot.lock().is_some_and(|cut| cut.elapsed() < PROMPT)
+            && is_of_a_commit()
             && self.lane(request).hedging.lock().delay < PROMPT
     }
 

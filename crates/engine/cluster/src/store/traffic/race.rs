@@ -93,7 +93,7 @@ impl<'a> Race<'a> {
                         *traffic.next_hedge_on_a_full_link.lock() = Instant::now();
                     }
                     time(false);
-                    self.leave_losers();
+                    self.leave_losers(is_doubled);
                     return End::Answered(answer);
                 }
                 Ok(Some(Ok((Err(failure), is_hedge)))) => {
@@ -227,10 +227,11 @@ impl<'a> Race<'a> {
         self.runners.iter().filter_map(|runner| runner.progress.upgrade())
     }
 
-    fn leave_losers(&mut self) {
+    /// Attempts that have begun together have both sent their bytes by now.
+    fn leave_losers(&mut self, began_together: bool) {
         let (traffic, bytes) = (self.traffic, self.request.bytes);
         if !self.running.is_empty()
-            && bytes < DROPPED_BYTES
+            && (bytes < DROPPED_BYTES || began_together)
             && traffic.link(self.request).delay(bytes) < PROMPT
         {
             self.progress().for_each(|progress| progress.lock().has_lost = true);

@@ -608,6 +608,26 @@ async fn the_writes_that_look_for_a_limit_on_rewrites_get_no_hedge_within_a_seco
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_awaited_slot_is_sent_twice_only_while_first_copies_are_quick() {
+    let (node, slot, sent) = (traffic(false), Path::from("slot"), Mutex::new(0));
+    let attempt = || {
+        *sent.lock() += 1;
+        sleep(Duration::from_millis(10)).map(Ok)
+    };
+    for (first_copy_ms, is_awaited, attempts) in
+        [(50, false, 1), (50, true, 2), (120, true, 1), (50, true, 2)]
+    {
+        for _ in 0..12 {
+            sleep(Duration::from_millis(200)).await;
+            node.first_copies.lock().note(Duration::from_millis(first_copy_ms));
+        }
+        *node.awaited_slot.lock() = is_awaited.then(Instant::now);
+        node.run(Request::write(Class::Commit, &slot, 1 << 20), attempt).await.unwrap();
+        assert_eq!(std::mem::take(&mut *sent.lock()), attempts, "{first_copy_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_an_awaited_slots_record_and_looks_are_sent_twice_and_never_to_a_store_that_limits_writes() {
     let (slot, record) = (Path::from("slot"), Path::from("record"));
     let look = Request::read(Class::Record, &slot, super::PRELUDE_BYTES as usize);

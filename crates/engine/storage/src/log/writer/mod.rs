@@ -40,6 +40,8 @@ const BUSY_BYTES: usize = 1 << 20;
 /// A busy log is **awaited** while its new nodes at once get children elsewhere, in one batch for so many of its own. Then
 /// writers wait for each other, and the time of a commit bounds their rate. So it spends more requests on slots of this size.
 const ENTRIES_PER_AWAITED: usize = 4;
+/// About one in a slot. Writers that have fallen behind gather what is overdue, so their batches become few and large.
+const LEAST_AWAITED_ENTRIES: usize = 4;
 const AWAITED_BYTES: usize = BUSY_BYTES / 4;
 /// With so many slots in flight, a new epoch gets none of its own. Each makes the looks at the later ones longer.
 const MOST_HURRIED: usize = 4;
@@ -565,7 +567,7 @@ impl Writer {
 
 impl State {
     fn is_awaited(&self) -> bool {
-        self.entries >= BUSY_ENTRIES && self.awaited * ENTRIES_PER_AWAITED >= self.entries
+        self.entries >= LEAST_AWAITED_ENTRIES && self.awaited * ENTRIES_PER_AWAITED >= self.entries
     }
 
     fn is_idle(&self) -> bool {
