@@ -24,7 +24,7 @@ use super::build::{Draft, build, memory_bytes, work_bytes};
 use super::bundles::Bundles;
 use super::growth::Growth;
 use super::numbering::Numbering;
-use super::parents::{Parents, outside_parents};
+use super::parents::{Parents, outside_parents, ties_by_partition};
 use super::pieces::{Entry, Pieces};
 use super::resend;
 use super::room::Room;
@@ -35,7 +35,6 @@ use crate::base::fault::broken_links;
 use crate::base::{Caller, Trace, id};
 use crate::catalog::{Tree, note_name, unknown_tree};
 use crate::format::file::Item;
-use crate::format::ties::Tie;
 use crate::jobs::Nudger;
 use crate::lsm::{OwnEpoch, Partition};
 use crate::skiptree::PackedBlock;
@@ -313,9 +312,10 @@ impl Owner {
         ancestries.extend(parents.look_up(&self.tree, committed, number, &[]).await?);
         let (youngest, proofs) =
             (std::mem::take(&mut ancestries.youngest), std::mem::take(&mut ancestries.proofs));
-        let is_near = |tie: &Tie| self.tree.partition_of_tie(*tie) == Some(number);
-        self.pieces.refuse_later(youngest.iter().copied().filter(is_near))?;
-        let ties = youngest.into_iter().filter(|tie| !is_near(tie)).collect();
+        let (near, far): (Vec<_>, Vec<_>) =
+            ties_by_partition(&self.tree, &youngest).partition(|bank| bank.0 == Some(number));
+        self.pieces.refuse_later(near.into_iter().flat_map(|bank| bank.1).copied())?;
+        let ties = far.into_iter().flat_map(|bank| bank.1).copied().collect();
 
         let has_parents = Instant::now();
 

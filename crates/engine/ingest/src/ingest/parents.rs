@@ -65,15 +65,22 @@ fn partitions_of(tree: &Tree, ids: impl Iterator<Item = NodeId>) -> BTreeSet<u16
     banks.filter_map(|id| tree.known_partition_of(id)).collect()
 }
 
+/// Asks the `tree` once for each bank in a row, since all threads contend for its lock.
+pub fn ties_by_partition<'a>(tree: &Tree, ties: &'a [Tie]) -> impl Iterator<Item = (Option<u16>, &'a [Tie])> {
+    let banks = ties.chunk_by(|a, b| id::bank(a.parent) == id::bank(b.parent));
+    banks.map(|ties| (tree.partition_of_tie(ties[0]), ties))
+}
+
 /// The partitions of the parents that this node has `found`, but for `own`. Their proofs are added.
 fn vouch(tree: &Tree, found: &mut Ancestries, own: Option<u16>) -> Vec<Arc<Partition>> {
     let Ancestries { youngest, proofs: Proofs { marks, unmarked }, .. } = found;
-    let numbers = partitions_of(tree, youngest.iter().map(|tie| tie.parent));
-    let others = numbers.into_iter().filter(|&number| Some(number) != own);
+    let banks = ties_by_partition(tree, youngest).collect_vec();
+    let others = banks.iter().filter_map(|bank| bank.0).filter(|&number| Some(number) != own);
+    let others = others.sorted_unstable().dedup();
     let partitions = others.map(|number| tree.partition(number)).collect_vec();
     for partition in &partitions {
-        let is_of_it = |tie: &&Tie| tree.partition_of_tie(**tie) == Some(partition.key.number);
-        let newest = youngest.iter().filter(is_of_it).map(|tie| tie.slot).max();
+        let ties = banks.iter().filter(|bank| bank.0 == Some(partition.key.number)).flat_map(|bank| bank.1);
+        let newest = ties.clone().map(|tie| tie.slot).max();
         let is_past_mark = newest.is_some_and(|piece| partition.is_past_mark(piece));
         newest.inspect(|&piece| partition.note_child_of(piece));
         match partition.mark().filter(|_| !is_past_mark) {
@@ -83,8 +90,8 @@ fn vouch(tree: &Tree, found: &mut Ancestries, own: Option<u16>) -> Vec<Arc<Parti
                 marks.retain(|earlier| earlier.log != mark.log);
                 marks.push(mark);
             }
-            // guard look-at-parents: `is_of_it` -> `|tie| is_of_it(tie) && false`
-            None => unmarked.extend(youngest.iter().filter(is_of_it)),
+            // guard look-at-parents: `ties` -> `$.filter(|_| false)`
+            None => unmarked.extend(ties),
         }
     }
     partitions
@@ -215,7 +222,10 @@ impl Parents {
             tree.find_partition(stray, &Trace::default()).await?;
             ids.retain(|&id| tree.known_partition_of(id).is_some());
         }
-        let other_partition = |id| tree.known_partition_of(id).filter(|&number| number != own);
+        // A bank never changes its partition.
+        let partitions = banks.into_iter().map(|id| (id::bank(id), tree.known_partition_of(id)));
+        let partitions = BTreeMap::from_iter(partitions);
+        let other_partition = |id| partitions[&id::bank(id)].filter(|&number| number != own);
         let ask = |owner: Option<Member>, ids: Vec<NodeId>| match owner {
             None => self.look_up_here(search, ids).boxed(),
             Some(owner) => {
