@@ -21,9 +21,9 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 
-use futures::StreamExt;
 use futures::future::{join, poll_immediate};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Keys, NodeId, Result};
@@ -31,7 +31,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Queries;
 use super::piece::{Nodes, Piece, check_gap_free};
-use super::resolve::{Found, Path, Stays, look_up_block};
+use super::resolve::{Found, Path, Stays, is_within_trail, look_up_block};
 use super::select::Selector;
 use crate::base::Trace;
 use crate::base::fault::{Fault, broken_links};
@@ -59,6 +59,8 @@ const BLOCKS_TO_CLOSE_IN: u32 = 8;
 const LIKELY_STAY: u32 = 32;
 /// A climb usually reads indexes, routes and pages. After so many lookups in its cell, no ancestor waits for what it may yet find.
 const PATIENT_LOOKUPS: u32 = 4;
+/// So many cached blocks take about a millisecond. Then other queries get the thread.
+const BLOCKS_IN_A_TURN: usize = 128;
 
 pub async fn resolve(path: Path<'_>, depths: Range<u32>, trace: &Trace) -> Result<Vec<Piece>> {
     let Path { tree, leaf, .. } = path;
@@ -227,15 +229,20 @@ impl<'a> Resolver<'a> {
         let spine = &spine::Reader::default();
         let (path, old_below, mut lookups) = (self.path, &AtomicU32::new(0), FuturesUnordered::new());
         let leaf = label(path, path.leaf.clone(), &self.trace).await?;
-        let (mut link, mut answer, mut round) = (path.leaf.link, Answer::Block(leaf), self.trace.rounds());
+        let mut round = self.trace.rounds();
+        self.take_block(leaf, round)?;
         loop {
-            self.take(link, answer, round)?;
-            self.plan(self.stays.most_lookups().saturating_sub(lookups.len()), round)?;
+            let has_paused = self.plan(self.stays.most_lookups().saturating_sub(lookups.len()), round)?;
             let pieces = self.stays.pieces.len() + self.in_runs.len();
             path.allowance.expect(2 * size_of::<Piece>() * pieces).await?;
             if self.coverage.is_whole() {
                 drop(lookups);
                 return self.finish().await;
+            }
+            // So many blocks take a while, and may have waited for a place. The levels have probably got further since.
+            if self.stays.pieces.len() >= BLOCKS_IN_A_TURN {
+                path.tree.runs_manifest.renew(&self.trace);
+                self.climber.take(Vec::new(), Some(path.tree.runs_manifest.known()));
             }
             for (link, lookup, round) in self.due.drain(..) {
                 let (manifest, trace) = (self.climber.manifest.clone(), self.trace.fork_at(round));
@@ -247,22 +254,30 @@ impl<'a> Resolver<'a> {
                 });
             }
             self.stays.expect_lookups(lookups.len()).await;
-            tokio::task::coop::consume_budget().await;
-            let next = match poll_immediate(lookups.next()).await {
-                Some(next) => next,
-                None => {
-                    self.prefetch(round);
-                    lookups.next().await
-                }
-            };
-            let next = next.ok_or_else(|| broken_links(path.leaf.link.id))?;
-            (link, answer, round) = (next.0, next.1?, next.2);
+            let mut next = poll_immediate(lookups.next()).await.flatten();
+            if has_paused {
+                tokio::task::yield_now().await;
+            } else if next.is_none() {
+                self.prefetch(round);
+                next = Some(lookups.next().await.ok_or_else(|| broken_links(path.leaf.link.id))?);
+            }
+            // A plan passes all the lookups in flight. So one serves all the answers that have come.
+            let mut latest = None;
+            while let Some((link, answer, round)) = next.filter(|_| !self.coverage.is_whole()) {
+                self.take(link, answer?, round)?;
+                latest = latest.max(Some(round));
+                tokio::task::coop::consume_budget().await;
+                next = poll_immediate(lookups.next()).await.flatten();
+            }
+            round = latest.unwrap_or(round);
         }
     }
 
-    /// Goes through the known ancestors from the deepest up, and finds at most so many lookups.
-    fn plan(&mut self, room: usize, round: u32) -> Result<()> {
+    /// Goes through the known ancestors from the deepest up, and finds at most so many lookups. It takes cached blocks
+    /// on its way, and says whether it has paused after [`BLOCKS_IN_A_TURN`] of those.
+    fn plan(&mut self, room: usize, round: u32) -> Result<bool> {
         let (last, mut end, mut last_block) = (self.coverage.wanted.end - 1, u32::MAX, None::<Link>);
+        let mut taken = 0;
         while self.due.len() < room
             && let Some((&depth, known)) = self.known.range(..end).next_back()
         {
@@ -277,14 +292,45 @@ impl<'a> Resolver<'a> {
                 last_block = Some(link);
             } else if is_needless {
                 self.known.remove(&depth);
-            } else if !last_block.is_some_and(|below| self.is_likely_with(link, below))
-                && let Some((lookup, holds_back)) = self.seek(link, round)?
-            {
-                self.ask(link, lookup, holds_back, round);
-                (end, last_block) = (holds_back.min(depth), Some(link));
+            } else if !last_block.is_some_and(|below| self.is_likely_with(link, below)) {
+                let cached = known.block.is_none().then(|| self.cached_block(link)).flatten();
+                let lookup = match &cached {
+                    Some(found) if self.is_fresh(found) => Some((Lookup::Block { is_probe: false }, depth)),
+                    _ => self.seek(link, round)?,
+                };
+                let is_for_block = matches!(lookup, Some((Lookup::Block { .. }, _)));
+                let labelled = |found| label(self.path, found, &self.trace).now_or_never();
+                match (lookup, cached.filter(|_| is_for_block).and_then(labelled)) {
+                    (_, Some(block)) => {
+                        self.take_block(block?, round)?;
+                        (end, taken) = (depth + 1, taken + 1);
+                        if taken == BLOCKS_IN_A_TURN {
+                            return Ok(true);
+                        }
+                    }
+                    (Some((lookup, holds_back)), None) => {
+                        self.ask(link, lookup, holds_back, round);
+                        (end, last_block) = (holds_back.min(depth), Some(link));
+                    }
+                    (None, None) => {}
+                }
             }
         }
-        Ok(())
+        Ok(false)
+    }
+
+    /// Only one with labels, since to work those out may take a read.
+    fn cached_block(&self, link: Link) -> Option<Found> {
+        let Path { tree, recall, .. } = self.path;
+        let head = match recall {
+            Some(recall) => recall.cached_head(tree, link.id),
+            None => tree.storage.cached_head(tree.id, link.id),
+        };
+        head.filter(|head| head.labels.is_some()).map(|head| Found { link, head })
+    }
+
+    fn is_fresh(&self, Found { link, head }: &Found) -> bool {
+        place::is_fresh(self.path.tree, &self.climber.manifest, head, link.id)
     }
 
     /// Whether the lookup for a deeper ancestor will probably give this one. Large nodes have consecutive ids in many blocks.
@@ -417,8 +463,8 @@ impl<'a> Resolver<'a> {
         self.tops.range(depth..last).next().is_none().then_some(stretch)
     }
 
-    /// Notes an ancestor, with the cell of its child if that is known.
-    fn learn(&mut self, link: Link, below: Option<Cell>, round: u32) {
+    /// Only whether it is a top, and whether the path may end below it.
+    fn learn_top(&mut self, link: Link, below: Option<Cell>) {
         if self.rules.is_high(link.id) || below == Some(Cell::under(link.id)) {
             self.tops.insert(link.depth, link.id);
         }
@@ -429,6 +475,11 @@ impl<'a> Resolver<'a> {
             self.first = link.depth + 1;
             self.coverage.add(0..self.first);
         }
+    }
+
+    /// Notes an ancestor, with the cell of its child if that is known.
+    fn learn(&mut self, link: Link, below: Option<Cell>, round: u32) {
+        self.learn_top(link, below);
         if link.depth >= self.coverage.wanted.start && !self.coverage.contains(link.depth) {
             self.known.entry(link.depth).or_insert(Known {
                 id: link.id,
@@ -471,10 +522,15 @@ impl<'a> Resolver<'a> {
     }
 
     fn take_block(&mut self, block: Labelled, round: u32) -> Result<()> {
-        let (Labelled { found: Found { link, head }, own, of_entry }, tree) = (&block, self.path.tree);
-        let (link, is_fresh) = (*link, place::is_fresh(tree, &self.climber.manifest, head, link.id));
+        let Labelled { found: Found { link, head }, own, of_entry } = &block;
+        let (link, is_fresh) = (*link, self.is_fresh(&block.found));
         let (entry, _) = head.topology.follow(link).ok_or_else(|| broken_links(link.id))?;
-        entry.links().for_each(|link| self.learn(link, Some(of_entry.cell), round));
+        for link in entry.links() {
+            match is_within_trail(&entry, link) {
+                true => self.learn_top(link, Some(of_entry.cell)),
+                false => self.learn(link, Some(of_entry.cell), round),
+            }
+        }
         self.path.prefetch.inspect(|prefetch| prefetch.learn_from(head));
         if own.loose.is_none() && !is_fresh && self.add_stretch(link.depth, own.cell, &block.found) {
             self.known.insert(

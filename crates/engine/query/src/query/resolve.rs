@@ -122,6 +122,11 @@ impl<'a> Path<'a> {
     }
 }
 
+/// Whether the ancestor is in a block that the entry's trail names by a deeper node. To look it up would give only a part of that stay.
+pub(super) fn is_within_trail(entry: &Ancestry, link: Link) -> bool {
+    entry.trail.first().is_some_and(|first| *first < link) && !entry.trail.contains(&link)
+}
+
 /// The pieces that a resolver has taken from blocks.
 pub(super) struct Stays<'a> {
     path: Path<'a>,
@@ -200,8 +205,11 @@ impl<'a> Stays<'a> {
         }
     }
 
-    pub async fn finish(self) -> Vec<Piece> {
+    /// A stay comes before any part of it that was found earlier. So a path is cut alike in whatever order its blocks have come,
+    /// and finds its encoded steps in the cache.
+    pub async fn finish(mut self) -> Vec<Piece> {
         join_all(self.keys).await;
+        self.pieces.sort_unstable_by_key(|piece| (piece.depths.start, Reverse(piece.depths.end)));
         self.pieces
     }
 }
@@ -296,7 +304,7 @@ impl<'a> Resolver<'a> {
     fn take_block(&mut self, found: &Found, rounds: u32) -> Result<()> {
         let (Found { link, head }, entry) =
             (found, self.stays.take(found, rounds, |depths| self.descent.cover(depths))?);
-        self.descent.learn_blocks(entry.links());
+        self.descent.learn_blocks(entry.links().filter(|&link| !is_within_trail(&entry, link)));
 
         let stored = self.path.tree.stored_levels();
         let is_on_trunk = |node: Link| Some(node) <= self.trunk_end;

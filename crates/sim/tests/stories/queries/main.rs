@@ -16,6 +16,7 @@ mod deadly_jobs;
 mod freshness;
 mod gate;
 mod hang_ups;
+mod interleaved;
 mod kept_parents;
 mod keys;
 mod large_cells;

@@ -154,17 +154,18 @@ fn a_node_that_has_met_a_damaged_file_reads_the_repaired_one() {
     stories(0..4, |world| async move {
         let (tree, pen) = built_trunk(&world, Settings::tiny()).await;
         let healing = hold(&world, "compact-0", |request| request.writes(Object::RunsManifest));
-        world.stored(Object::Cells).iter().for_each(|key| spoil(&world, key, false));
+        let spoiled = world.stored(Object::Cells);
+        spoiled.iter().for_each(|key| spoil(&world, key, false));
         let damaged = in_use(&tree, pen.leaf(), Object::Cells).await;
         assert_found_and_repaired(&tree, &damaged[0]).await;
         healing.release();
         fall_silent(&tree.cluster).await;
-        let mut requests = Vec::new();
-        for _ in 0..2 {
-            requests =
-                world.store.requests_during(async { drop(tree.path("query-0", pen.leaf()).await) }).await;
-        }
-        assert_eq!(reads_of(&requests, Object::Cells), 0, "it still tries the damaged copy");
+        let ask = || world.store.requests_during(async { drop(tree.path("query-0", pen.leaf()).await) });
+        let (first, second) = (ask().await, ask().await);
+        let is_spoiled = |request: &Request| spoiled.iter().any(|key| key == request.key.as_ref());
+        assert!(first.iter().any(|request| request.reads(Object::Cells) && !is_spoiled(request)));
+        // It may read a sound file that the first did without, since a trunk and a run can have the same nodes.
+        assert!(!second.iter().any(|request| request.reads(Object::Cells) && is_spoiled(request)));
     });
 }
 
