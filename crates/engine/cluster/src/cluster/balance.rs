@@ -14,7 +14,7 @@ use itertools::Itertools;
 use tokio::time::Instant;
 
 use super::detector::{self, Watch};
-use super::load::{Load, WINDOW};
+use super::load::{INHERITING, Load, WINDOW};
 use super::messages::Report;
 use super::mover::BUDGET;
 use super::timing::{FORGIVEN_AFTER, SLOW_WINDOW};
@@ -25,9 +25,11 @@ use crate::format::roster::{MemberId, StoredRoster};
 /// A node that uses less than this keeps what it has. So does one that commits as promptly as its peers, until it is full.
 const BUSY: f64 = 0.4;
 /// How busy a node counts as when it is barely strained.
-const STRAINED: f64 = 1.3;
+const STRAINED: f64 = 1.15;
+/// A new heir keeps its work up to this strain.
+const HEIRS_STRAIN: f64 = 2.0;
 /// The strain of an owner that is losing all its shares.
-const RESTING: f64 = 4.0;
+const RESTING: f64 = 16.0;
 /// Only a node that is this busy loses its last partition, after which its cost can no longer be measured.
 const FULL: f64 = 0.8;
 /// Such a node is tried again after this long, times its cost against the median.
@@ -168,10 +170,12 @@ impl Balancer {
         }
         // A move needs this long to show in the appends' times.
         let is_settled = self.since.elapsed() > SLOW_WINDOW;
-        let working = carriers.iter().map(|&it| Carrier { strain: it.strain.filter(|_| is_settled), ..it });
+        let counts = |carrier| is_settled && !self.is_inheriting(roster, carrier);
+        let working = carriers.iter().map(|it| Carrier { strain: it.strain.filter(|_| counts(it)), ..*it });
         // guard heavy-partitions-stay-away: `Some(RESTING)` -> `$.filter(|_| false)`
         let resting = resting.iter().map(|&it| Carrier { strain: Some(RESTING), ..it });
-        let mut moves = self.relieve(roster, &working.chain(resting).collect_vec());
+        let all = working.chain(resting).collect_vec();
+        let mut moves = self.relieve(roster, &all);
         if moves.is_empty() && may_move && self.revised.elapsed() > WINDOW.mul_f64(2.2) {
             self.revised = Instant::now();
             let last_move = self.pinned.values().map(|pinned| pinned.moved).max();
@@ -184,25 +188,36 @@ impl Balancer {
         }
     }
 
+    /// An heir is a little slow while it takes over and its writers catch up.
+    fn is_inheriting(&self, roster: &StoredRoster, Carrier { id, strain, .. }: &Carrier) -> bool {
+        let is_new = |key| self.pinned.get(key).is_some_and(|pinned| pinned.moved.elapsed() < INHERITING);
+        *strain < Some(HEIRS_STRAIN) && roster.pins.iter().any(|(key, heir)| heir == id && is_new(key))
+    }
+
     /// The moves away from strained owners.
     fn relieve(&mut self, roster: &StoredRoster, carriers: &[Carrier]) -> Vec<(PartitionKey, MemberId)> {
-        // The least cost is the guess for a node whose own cannot be measured.
-        let working = carriers.iter().filter(|it| it.recent.work > 0.0);
-        let guess = working.map(|it| it.recent.busy.all / it.recent.work).fold(f64::MAX, f64::min);
+        // One second may hold a merge or a burst, and the long window may be from before the last move.
+        let loads = carriers.iter().map(|it| it.load.blended_with(it.recent)).collect_vec();
+        // More work also costs time in the kernel, but none in other programs. The least disturbed node shows how much.
+        let measured = || loads.iter().filter(|load| load.cost().is_some());
+        let overhead = measured().map(|load| load.busy.all / load.busy.own).reduce(f64::min).unwrap_or(1.0);
+        let cost_of = |load: &Load| overhead * load.busy.own / load.work;
+        let guess = measured().map(cost_of).reduce(f64::min).unwrap_or(0.0);
         let mut nodes = Vec::new();
-        for &Carrier { id, recent, strain, .. } in carriers {
+        for (&Carrier { id, recent, strain, .. }, load) in carriers.iter().zip(&loads) {
             let is_here = |key| roster.pins.get(&key).is_none_or(|&owner| owner == id);
             // guard strained-owners-shed: `strain.is_some()` -> `$ && false`
             let movable = recent.heavy().filter(|&(key, _)| strain.is_some() && is_here(key)).collect_vec();
-            if let Some(strain) = strain.filter(|_| !movable.is_empty()) {
-                self.limits.insert(id, Limit::after(self.limits.get(&id), STRAINED * strain / recent.work));
+            // Waits rise much faster than the load, once that is near the limit.
+            let strained = strain.map(|strain| STRAINED * strain.sqrt());
+            if let Some(busy) = strained.filter(|_| !movable.is_empty()) {
+                self.limits.insert(id, Limit::after(self.limits.get(&id), busy / recent.work));
             }
-            let (least, cost) = (self.least_cost(id), recent.cost().unwrap_or(guess));
-            let busy = recent.busy.all.max(least * recent.work).max(STRAINED * strain.unwrap_or(0.0));
+            let least = self.least_cost(id);
             nodes.push(Node {
                 id,
-                busy,
-                cost: cost.max(least),
+                busy: strained.unwrap_or(load.busy.all.max(least * load.work)),
+                cost: load.cost().map_or(guess, |_| cost_of(load)).max(least),
                 keeps_one: false,
                 most_busy: detector::FULL,
                 movable,
@@ -424,5 +439,50 @@ mod tests {
             let (before, after, late_moves) = balance(&speeds, &vec![1.0; partitions], peak).await;
             assert_eq!((before, late_moves), (after, 0));
         }
+    }
+
+    /// Three owners have three heavy partitions each, and are so `busy`. The first has this `strain`. Returns how many each gets.
+    async fn after_strain(strain: f64, busy: [f64; 3]) -> [usize; 3] {
+        let (mut balancer, mut roster) = (Balancer::new(), StoredRoster::default());
+        let load = |node: usize| {
+            let largest =
+                (0..3).map(|part| (PartitionKey { tree: node as u64, number: part }, 1.0)).collect();
+            Load { busy: CpuUse { own: 0.4, all: busy[node] }, work: 3.0, largest, partitions: 3 }
+        };
+        let loads = [0, 1, 2].map(load);
+        let mut carriers = carriers(&loads);
+        carriers[0].strain = Some(strain);
+        tokio::time::advance(2 * SLOW_WINDOW).await;
+        balancer.revise(&mut roster, &carriers, &[], false);
+        [0, 1, 2].map(|node| roster.pins.values().filter(|&&heir| heir == node).count())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_strained_owner_loses_more_the_slower_it_is_and_only_to_heirs_with_room() {
+        assert_eq!(after_strain(1.5, [1.0, 0.7, 0.65]).await, [0, 0, 1]);
+        assert_eq!(after_strain(3.0, [1.0, 0.7, 0.65]).await, [0, 1, 1]);
+        assert_eq!(after_strain(3.0, [1.0, 0.9, 0.9]).await, [0, 0, 0], "others use the heirs' machines");
+        assert_eq!(after_strain(25.0, [1.0, 0.9, 0.85]).await, [0, 1, 1], "even full heirs do far better");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_heavy_partitions_of_a_resting_owner_are_pinned_and_stay_away_while_its_limit_holds() {
+        let (mut balancer, mut roster) = (Balancer::new(), StoredRoster::default());
+        let load = |tree: u64, count: u16, busy| {
+            let largest = (0..count).map(|number| (PartitionKey { tree, number }, 1.0)).collect();
+            Load { busy: using(busy), work: count.into(), largest, partitions: count.into() }
+        };
+        let loads = [load(0, 3, 0.1), load(1, 3, 0.5), load(2, 3, 0.5)];
+        let all = carriers(&loads);
+        balancer.revise(&mut roster, &all[1..], &all[..1], false);
+        assert_eq!(roster.pins.len(), 3);
+
+        let (loads, began) = ([load(0, 0, 0.0), load(1, 4, 0.8), load(2, 5, 0.95)], Instant::now());
+        while !roster.pins.values().contains(&0) {
+            assert!(began.elapsed() < 2 * REST, "it is never tried again");
+            tokio::time::advance(Duration::from_secs(1)).await;
+            balancer.revise(&mut roster, &carriers(&loads), &[], true);
+        }
+        assert!(began.elapsed() >= REST);
     }
 }

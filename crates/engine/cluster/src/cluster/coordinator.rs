@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use super::balance::{Balancer, Carrier};
 use super::detector::{Detector, Health, Watch, keeping_up, most, peers};
-use super::load::{Pace, WINDOW};
+use super::load::{INHERITING, Pace};
 use super::messages::Plan;
 use super::mover::{Mover, Owner};
 use super::placement::{bequeath, site_of};
@@ -27,8 +27,6 @@ use crate::format::roster::{Member, MemberId, Seat, StoredRoster};
 const ONE_SUSPENDED_IN: usize = 3;
 /// Where most peers keep stalling, chance decides who is suspended most often. That earns no more strikes than this.
 const MOST_SHARED_STRIKES: u8 = 2;
-/// Heirs lag while they take over and their writers catch up. Only after this long does each report a whole window since.
-const INHERITING: Duration = WINDOW.saturating_mul(2);
 
 pub struct Coordinator {
     pub detector: Detector,

@@ -15,6 +15,8 @@ use crate::format::names::PartitionKey;
 pub const WINDOW: Duration = Duration::from_secs(5);
 /// For what cannot wait.
 pub const SHORT_WINDOW: Duration = Duration::from_secs(1);
+/// Heirs lag while they take over and their writers catch up. Only after this long does each report a whole window since.
+pub const INHERITING: Duration = WINDOW.saturating_mul(2);
 /// In a node that is less busy, what it does anyway hides the cost of its work.
 const MEASURABLE: f64 = 0.15;
 /// Smaller partitions than these are not worth moving.
@@ -40,6 +42,15 @@ impl Load {
     /// How busy one unit of work makes the node.
     pub fn cost(&self) -> Option<f64> {
         (self.busy.own > MEASURABLE && self.work > 0.0).then(|| self.busy.all / self.work)
+    }
+
+    /// The mean of the two, without their partitions.
+    pub fn blended_with(&self, other: &Load) -> Load {
+        let busy = CpuUse {
+            own: self.busy.own.midpoint(other.busy.own),
+            all: self.busy.all.midpoint(other.busy.all),
+        };
+        Load { busy, work: self.work.midpoint(other.work), ..Load::default() }
     }
 
     /// The partitions that are large enough to be moved one by one.

@@ -19,5 +19,6 @@ mod stalls;
 mod standstills;
 mod strangers;
 mod takeovers;
+mod uneven_owners;
 mod unfit_owners;
 mod zones;
