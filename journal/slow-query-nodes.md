@@ -31,6 +31,9 @@ Three query nodes had one core each, and another program took two thirds of one.
 Each figure is from one run, on a machine whose other cores were full. All three nodes had no idle time before or after, so the differences in paths a second are probably that machine's.
 The healthy nodes' paths take longer than before, since those nodes now have more queriers. Python's rule has a test, and was not timed.
 
+On nine machines, with a third of one query machine taken, that machine answered 13% of the paths. Its p99 was 0.84 s beside 0.75 s at the others, and the longest path took 1.3 s. Before, it had 1.55 s beside 0.9.
+Both are single runs, and the later one also had other changes to paths and proofs.
+
 ## What is left
 
 - Only the forks and clones of one client share what they know. Programs that each have fewer than four paths in flight stay where they are, and so do callers behind a load balancer, whose own rule decides.
