@@ -79,3 +79,8 @@ The last row is promising. But a thread cannot lower its niceness without privil
 - **Three 4-core owners lack the CPU for `relay`.** Before these changes it took 1.25M nodes/s there with 71% of their cores, which is 6.9 µs a node with the kernel and the tunnels. So 1.5M needs 86%, and a slow owner leaves them 89%.
 - **The profile is flat, and the CPU for a node was not cut.** ZSTD has 23% for events, keys, digests and the replies about parents. Linking has 15%, new pages 10%, and the log's merge 9%.
 - **`shuffle` spends 120 ms on its parents** at the full rate on 32 cores, and 18 ms at 0.6M on eight. Its writers may move in lockstep, so that a whole generation asks at once. That was not shown.
+
+## An owner's search for fresh heads
+
+On nine machines, 4% of an owner's busy time in `search` went to `Index::around`. For each head that a query node wanted, it searched the indexes of up to hundreds of kept pieces.
+The cache of parents already has each block's piece, so the owner now searches only that one. It still searches all of them for a block that is not cached. The gain was not timed.

@@ -116,6 +116,11 @@ impl Storage {
         })
     }
 
+    /// The number of the piece that has committed `id`, if the cache of parents knows it.
+    pub fn cached_piece_of(&self, tree: u64, id: NodeId) -> Option<u64> {
+        Some(self.parents.get(tree, id)?.slot_of(id)).filter(|&number| number > 0)
+    }
+
     pub fn cache_parents(&self, tree: u64, block: ParentBlock) {
         self.parents
             .insert_beside(self.depths.bytes(), tree, block, |tree, old| self.cache_depths(tree, old));

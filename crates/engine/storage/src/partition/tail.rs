@@ -172,8 +172,15 @@ impl OwnEpoch {
         let pieces = of_use.cloned().collect_vec();
         drop(state);
 
+        // A busy partition keeps hundreds of pieces, and to search them all took 4% of its owner's CPU.
+        let partition = self.partition.upgrade();
+        let may_hold = |id| {
+            let number = partition.as_ref().and_then(|it| it.storage.cached_piece_of(it.key.tree, id));
+            let position = |number| pieces.partition_point(|piece| piece.number < number);
+            number.map_or(&pieces[..], |number| &pieces[position(number)..position(number + 1)])
+        };
         let found = wanted.iter().take(MOST_HEADS).filter_map(|wanted| {
-            let (piece, block) = last_entry_up_to(&pieces, |piece| &piece.index, wanted.id)?;
+            let (piece, block) = last_entry_up_to(may_hold(wanted.id), |piece| &piece.index, wanted.id)?;
             block.ids().contains(&wanted.id).then_some((piece, block, wanted))
         });
         let found =
@@ -184,7 +191,7 @@ impl OwnEpoch {
         });
 
         let are_needed = wanted.is_empty() || heads.iter().any(|head| head.piece >= from);
-        let view = self.partition.upgrade().map(|partition| partition.known());
+        let view = partition.as_ref().map(|partition| partition.known());
         let start = |number: u64| {
             let kept =
                 pieces.first().and_then(|first| pieces.get(number.checked_sub(first.number)? as usize));
