@@ -1,5 +1,6 @@
 //! What an append pays for parents in other blocks.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -128,20 +129,29 @@ fn a_path_has_only_a_few_parents_whose_links_were_not_read() {
 
 #[test]
 fn a_busy_log_spends_more_requests_on_its_commits_only_while_writers_wait_for_each_other() {
-    stories(0..1, |world| async move {
+    only_relayed_writers_are_hurried(96, 60_000, 6);
+}
+
+#[test]
+fn writers_that_wait_for_each_other_are_hurried_although_their_batches_are_few_and_large() {
+    only_relayed_writers_are_hurried(8, 600_000, 20);
+}
+
+fn only_relayed_writers_are_hurried(writers: usize, batch_bytes: usize, rounds: usize) {
+    stories(0..1, move |world| async move {
         let cluster = Cluster::start(&world, Settings::for_memory(4 << 30), [2, 1, 1]).await;
         wait(2.0).await;
         let (tree, mut pens) = (&Tree::create(&cluster, "main", 2).await, Vec::new());
-        for _ in 0..96 {
+        for _ in 0..writers {
             pens.push(Pen::open(tree, "query-0").await);
         }
         pens.sort_by_key(|pen| pen.stream);
-        let body = &[7; 60_000];
+        let body = &vec![7; batch_bytes];
         for is_relayed in [false, true] {
             let rounds = async {
-                for _ in 0..6 {
+                for _ in 0..rounds {
                     let mut tips = join_all(pens.iter_mut().map(|pen| pen.write_alike(1, None, body))).await;
-                    tips.rotate_left(48 * usize::from(is_relayed));
+                    tips.rotate_left(writers / 2 * usize::from(is_relayed));
                     pens.iter_mut().zip(tips).for_each(|(pen, tip)| pen.tip = Some(tip));
                 }
             };
@@ -149,7 +159,7 @@ fn a_busy_log_spends_more_requests_on_its_commits_only_while_writers_wait_for_ea
             let [records, copies] =
                 [Object::Acks, Object::Slot].map(|sort| requests.iter().filter(|it| it.writes(sort)).count());
             let keys = requests.iter().filter(|it| it.writes(Object::Slot)).map(|it| &it.key);
-            let keys = keys.collect::<std::collections::BTreeSet<_>>().len();
+            let keys = keys.collect::<BTreeSet<_>>().len();
             assert_eq!(
                 [3 * records > 2 * keys, 2 * copies > 3 * keys],
                 [is_relayed; 2],
