@@ -1,6 +1,7 @@
 //! Sorts the blocks of a few seconds by cell. It holds their decoded nodes, and keeps all that are neither loose nor huge.
 
 use std::collections::VecDeque;
+use std::hint::black_box;
 use std::ops::Range;
 
 use itertools::Itertools;
@@ -17,6 +18,12 @@ use crate::stored::span::Form;
 
 /// Nodes are first dealt out by the top bits of their cells, so that each share is then sorted in the CPU's cache.
 const BUCKET_BITS: u32 = 9;
+/// A bucket of small nodes goes on in a new one of this size once it is full, since growing would copy it.
+const BUCKET_BYTES: usize = 32 << 10;
+const SMALL_NODE_BYTES: usize = 1 << 10;
+/// So much stays in the CPU's cache, in lines of so many bytes.
+const CACHED_BYTES: usize = 4 << 20;
+const LINE_BYTES: usize = 64;
 /// A cell is cut into parts between its stays, so none is longer than a page.
 const MOST_STAY_NODES: u32 = 1 << 14;
 
@@ -37,12 +44,13 @@ struct Stay {
 
 pub struct Window {
     rules: Rules,
-    buckets: Vec<Option<Box<Bucket>>>,
+    /// For each share of the cells, oldest first.
+    buckets: Vec<Vec<Bucket>>,
 }
 
 impl Window {
     pub fn new(rules: Rules) -> Self {
-        Window { rules, buckets: (0..1 << BUCKET_BITS).map(|_| None).collect() }
+        Window { rules, buckets: (0..1 << BUCKET_BITS).map(|_| Vec::new()).collect() }
     }
 
     /// Adds the nodes of a block that are at these positions, which are those of the window's slots.
@@ -69,9 +77,10 @@ impl Window {
         held().all(|at| at - positions.start < payloads.len() || labels[at].loose.is_some()).then_some(())?;
         for at in held() {
             let (id, (depth, parent), label) = (first_id + at as u64, places[at], labels[at]);
-            let bucket =
-                &mut **self.buckets[label.cell.0 as usize >> (32 - BUCKET_BITS)].get_or_insert_default();
-            if label.loose.is_some() || payload(at).as_bytes().len() > rules.huge_node_bytes {
+            let bytes = label.loose.is_none().then(|| payload(at).as_bytes().len());
+            let buckets = &mut self.buckets[label.cell.0 as usize >> (32 - BUCKET_BITS)];
+            let bucket = Bucket::with_room(buckets, bytes);
+            if bytes.is_none_or(|bytes| bytes > rules.huge_node_bytes) {
                 // A merge sees one cell at a time, and would take the branch that ends above this stay for dead.
                 let is_in_run = |parent: &NodeId| {
                     let own = parent.checked_sub(first_id).and_then(|at| labels.get(at as usize));
@@ -107,7 +116,7 @@ impl Window {
 
     /// About what it holds. The caller must end a window well before this reaches 4 GiB.
     pub fn memory_bytes(&self) -> usize {
-        self.buckets.iter().flatten().map(|bucket| bucket.memory_bytes()).sum()
+        self.buckets.iter().flatten().map(Bucket::memory_bytes).sum()
     }
 
     /// Joins windows that were filled side by side, and cuts them into about so many equal ranges of cells.
@@ -116,7 +125,7 @@ impl Window {
         let buckets_each = (1 << BUCKET_BITS) / parts.next_power_of_two().min(1 << BUCKET_BITS);
         let mut windows = windows.into_iter().map(|window| window.buckets.into_iter()).collect_vec();
         let part = |_| {
-            let next_of_each = |_| windows.iter_mut().filter_map(|window| Some(*window.next()??)).collect();
+            let next_of_each = |_| windows.iter_mut().filter_map(Iterator::next).flatten().collect();
             let (sorted, pins, last_cell) = Default::default();
             Part { rules, buckets: (0..buckets_each).map(next_of_each).collect(), sorted, pins, last_cell }
         };
@@ -135,6 +144,26 @@ impl Stay {
 }
 
 impl Bucket {
+    /// The one that takes the next node, which has so many `bytes` unless it is loose.
+    fn with_room(buckets: &mut Vec<Bucket>, bytes: Option<usize>) -> &mut Bucket {
+        let is_full = |last: &Bucket| {
+            bytes.is_some_and(|bytes| {
+                bytes <= SMALL_NODE_BYTES && last.payloads.byte_len() + bytes > BUCKET_BYTES
+            })
+        };
+        match buckets.last() {
+            None => buckets.push(Bucket::default()),
+            Some(last) if is_full(last) => {
+                let (nodes, stays) = (last.pinned.len() / 8 * 9, last.stays.len() / 8 * 9);
+                let (payloads, pins) = (Payloads::with_capacity(nodes, BUCKET_BYTES), Vec::new());
+                let (stays, pinned) = (Vec::with_capacity(stays), Vec::with_capacity(nodes));
+                buckets.push(Bucket { stays, payloads, pinned, pins });
+            }
+            Some(_) => {}
+        }
+        buckets.last_mut().expect("it has one")
+    }
+
     fn writing_bytes(&self) -> usize {
         FileWriter::bytes_for(self.pinned.len(), self.stays.len() + self.pins.len(), self.payloads.byte_len())
     }
@@ -208,7 +237,14 @@ impl Part {
         for (holder, bucket) in (0u32..).zip(&self.buckets[0]) {
             self.sorted.extend(bucket.stays.iter().zip(0u32..).map(|(stay, at)| (stay.cell, holder, at)));
         }
-        self.sorted.make_contiguous().sort_unstable();
+        self.sorted.make_contiguous().sort_by_key(|stay| stay.0);
+        // The nodes are written in another order. Reading them once as they lie is far faster than missing the cache for each.
+        if self.first_bytes() <= CACHED_BYTES {
+            let all = self.buckets[0].iter().map(|bucket| bucket.payloads.bytes_of(0..bucket.payloads.len()));
+            all.for_each(|bytes| {
+                _ = black_box(bytes.iter().step_by(LINE_BYTES).fold(0, |all, byte| all | byte))
+            });
+        }
         let pins = self.buckets[0].iter().flat_map(|bucket| bucket.pins.iter().copied());
         self.pins.extend(pins.sorted_unstable().dedup());
     }
