@@ -11,7 +11,7 @@ Models that tested the fixes after 0.10.0 left these. They come from reading, or
 | pruning | Seeds 3750900025799 and 3750900052199 [take 141 and 178 s](bugs/pruning-rereads-paths-for-each-bug.md) of the client's 270, for an unknown reason. A slow store may fail a pruning with a final error, in `causes_to_keep` |
 | levels | The main job was not shown to make no more reads. In one pair of runs on a busy machine, `relay` made 20 to 65% more, and a new node took a round or two more |
 | levels | `relay` on a compact node of 96 MiB left 300 windows unmerged, and 18 million roots took one of 128 MiB to 200 MiB |
-| levels | A window that is cut short idles for 0.6 s. `merges_that_drop_nothing…` pins `part_bytes`, and so never covers cells in parts |
+| levels | Where one owner merges three busy logs itself, windows have seven runs and one in turn. The runs may become known in bursts, which would add seconds of lag. `merges_that_drop_nothing…` pins `part_bytes`, and so never covers cells in parts |
 | seeds | The checker's `tests_its_seal` stays set if `send_wrongly` fails |
 | agent | 256 idle workers, each with half a line of over 8 KiB, may stall all such lines. A damaged old file may make each `saved` seal every stream |
 | SQL | Faults during spread scans, and windows along paths in large trees, were not tried. The page showed `cast(1234567890.123456774144 as decimal(30,12))` rounded, and `[1.0,2.5]` as `["1.0",2.5]` beside a number of 16 digits |
