@@ -845,3 +845,11 @@ No second reader has checked these.
 | `an_owner_that_stalls_in_bursts_gets_only_as_much_back_…` | The patch's story is back under this name, with its fault, phases, seed and assertions. A failing fault test's workload should not have been changed. **It still fails,** so it is expected to, and the known issue has its row again. The owner gets 16 partitions back and loses them again, and 27 takeovers fall in the 40 s that should have none. With one other seed there were 4 |
 | `an_owner_that_was_relieved_gets_only_as_much_back_…` | It keeps its steady fault and its assertions, and now shares its phases with that story |
 | `a_node_that_is_slow_to_follow_a_manifest_that_was_written_again_does_not_stop` | Stricter, since 5708bbb8 [fixed its bug](bugs/slow-follower-of-a-rebuilt-manifest-stops.md). It is no longer expected to fail. It now also checks the node's answers, and that the tree is intact |
+
+## With several merges of one log
+
+No second reader has checked this.
+
+| test | change |
+|---|---|
+| `a_backlog_is_shared_among_the_builders_…` | Its `fan_in` is 32, and was 16. Its seeds and assertions are the same. It passed only where its backlog was built before any merge of the levels, which takes at most 16 windows. Other run boundaries give 17, and their merge is one job of half of all bytes, which no sharing can even out. On f34497fd it failed so with `STORY_ROUND` 2 and 3 |

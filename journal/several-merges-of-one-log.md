@@ -33,3 +33,16 @@ however many cores were idle, and its appends were refused at 512 MiB. On nine m
 - Letting the owner take over any overdue claim, and not only the first, passed merges back and forth while the store took no uploads: 20 swaps a minute, where a story allows 2.
 - A race counted a merge's time from when the racer had first seen it, which is a whole fill too late. A job's number is the time of its claim, and gives the true age.
 - A slow keeper waited half of its own merge's time for a helper. Where all were equally slow, that only added to the lag.
+
+## A merge's CPU
+
+On f34497fd, `perf` at 400,000 nodes a second gave 0.7 to 1.0 µs a node for an owner's merges, in `search` and `relay`. At the main job's rate that is 1 to 1.5 of 32 cores, and most of it runs at a lower priority than commits. **Nothing was cut.**
+
+| share of the merges' threads | work | why it stays |
+|---|---|---|
+| about a third in `search` | Decoding each joined block, to add its nodes up afresh | That is the check that a merge balances. Adding the parts' sums instead would miss a body under the wrong head |
+| a quarter | The kernel clears new pages | It came in bursts, probably as a virtual machine's memory was first used. Keeping freed memory for 10 s gave 0.63 and 0.71 µs, against 0.76 and 0.68, which is within the noise |
+| about a sixth in `relay` | Encoding the entries' ancestries anew, relative to the joined block | The format needs it |
+| 7% | Sorting the rows | A radix sort might halve it, which is 0.03 µs a node |
+
+The bytes are at their floor for this design: a merge writes each node once, and reads it once unless the owner has it in memory.

@@ -136,7 +136,9 @@ fn a_backlog_is_shared_among_the_builders_and_a_slow_one_does_less() {
     stories(0..2, |world| async move {
         // Some nodes are too large for a run.
         let bytes = |node| if node % 5003 == 0 { 100_000 } else { 256 };
-        let (tree, tips, stuck) = braid(&world, 4, settings(), bytes).await;
+        // About 16 windows are due. Their merge would be one job, as large as all of them.
+        let settings = Settings { runs: RunSettings { fan_in: 32, ..settings().runs }, ..settings() };
+        let (tree, tips, stuck) = braid(&world, 4, settings, bytes).await;
         let builders = tree.cluster.named(|role| role == Role::Compact);
         for (builder, speed) in builders.iter().zip([100_000, 1_000_000, 1_000_000, 1_000_000]) {
             world.network.links.limit(builder, Some(speed));
