@@ -9,7 +9,6 @@ Models that tested the fixes after 0.10.0 left these. They come from reading, or
 | log | A 429 may never make a client leave a former owner |
 | stories | One more request at each takeover made `no stream went to partition 0` fail 19 stories of fleets in their setup, and others miss their bounds by a few percent: `a_writer_that_waits_for_each_acknowledgement_is_not_paced`, `a_store_that_is_slow_for_all_keys_…`, `blocks_that_a_window_found_damaged_…` and `the_merge_of_one_large_cell_…`. The slow store's median was 5 to 8 s then, and is not traced |
 | pruning | Seeds 3750900025799 and 3750900052199 [take 141 and 178 s](bugs/pruning-rereads-paths-for-each-bug.md) of the client's 270, for an unknown reason. A slow store may fail a pruning with a final error, in `causes_to_keep` |
-| levels | The main job was not shown to make no more reads. In one pair of runs on a busy machine, `relay` made 20 to 65% more, and a new node took a round or two more |
 | levels | `relay` on a compact node of 96 MiB left 300 windows unmerged, and 18 million roots took one of 128 MiB to 200 MiB |
 | levels | Where one owner merges three busy logs itself, windows have seven runs and one in turn. The runs may become known in bursts, which would add seconds of lag. `merges_that_drop_nothing…` pins `part_bytes`, and so never covers cells in parts |
 | seeds | The checker's `tests_its_seal` stays set if `send_wrongly` fails |
