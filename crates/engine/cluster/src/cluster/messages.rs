@@ -251,7 +251,7 @@ pub struct Nudge {
 #[derive(Serialize, Deserialize)]
 pub enum Liveness {
     /// From a member that knows this `version` of the roster, and the cluster's `time` if it keeps one.
-    Heartbeat { from: Member, version: u64, report: Report, time: Option<Duration> },
+    Heartbeat { from: Member, version: u64, report: Box<Report>, time: Option<Duration> },
     /// Are you at this address?
     Probe,
     /// Comes on a new connection, and fills a packet.
@@ -361,7 +361,7 @@ pub enum Reply {
     Roster {
         newer: Option<Box<SentRoster>>,
         /// Its own, and the time since 1970, if it is the coordinator.
-        report: Option<Report>,
+        report: Option<Box<Report>>,
         time: Option<Duration>,
         /// What the member should try, since a peer is failing at it.
         probe: Option<Stall>,

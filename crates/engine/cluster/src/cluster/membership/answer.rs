@@ -21,7 +21,7 @@ impl Membership {
                 if let Some(coordinator) = &mut state.coordinator {
                     probe = coordinator.detector.wanted_probe(from.role);
                     let watch = coordinator.detector.watch(&from);
-                    watch.report = Some(report);
+                    watch.report = Some(*report);
                     watch.pulse.note_call();
                     if watch.pulse.is_silent() && state.stored.serving().all(|other| other.role != from.role)
                     {
@@ -31,7 +31,10 @@ impl Membership {
                 }
                 Ok(Reply::Roster {
                     newer: (state.stored.version > version).then(|| Box::new((&state.stored).into())),
-                    report: state.coordinator.as_ref().map(|_| state.report.clone().unwrap_or_default()),
+                    report: state
+                        .coordinator
+                        .as_ref()
+                        .map(|_| state.report.clone().unwrap_or_default().into()),
                     probe,
                     time: state.coordinator.as_ref().map(|_| self.runtime().clock.lead(time)),
                 })

@@ -400,7 +400,7 @@ impl Membership {
 
     async fn send_heartbeat(self: Arc<Self>, to: Member, version: u64, report: Report) {
         let time = self.runtime().clock.kept_time();
-        let heartbeat = Liveness::Heartbeat { from: self.me.clone(), version, report, time };
+        let heartbeat = Liveness::Heartbeat { from: self.me.clone(), version, report: report.into(), time };
         let sent = Instant::now();
         let reply = self.messenger.ask_directly(&to, heartbeat, SLOW_WINDOW).await;
         let Ok(Reply::Roster { newer, report, probe, time }) = reply else {
@@ -413,7 +413,7 @@ impl Membership {
             state.pulse.note_answer(sent.elapsed());
             // guard coordinators-clock: `self.runtime().clock.follow(time, sent)` -> `let _ = time`
             self.runtime().clock.follow(time, sent);
-            state.report = report;
+            state.report = report.map(|report| *report);
             state.wanted_probe = probe;
         }
         if let Some(newer) = newer {
@@ -423,7 +423,8 @@ impl Membership {
 
     /// None of its role serves. So the coordinator must hear of this node, if only through a third.
     async fn claim_last_seat(self: Arc<Self>, to: Member, version: u64, report: Report) {
-        let heartbeat = Liveness::Heartbeat { from: self.me.clone(), version, report, time: None };
+        let heartbeat =
+            Liveness::Heartbeat { from: self.me.clone(), version, report: report.into(), time: None };
         let _shown_by_the_roster = self.messenger.ask(&to, Request::Liveness(heartbeat), SLOW_WINDOW).await;
     }
 }
