@@ -19,7 +19,7 @@ use bytes::Bytes;
 pub use describe::describe;
 pub use index::{CopyFrames, Index, PageFence, RouteFence};
 pub(crate) use page::Body;
-pub use page::{Fragment, Outline, Page};
+pub use page::{Expanded, Fragment, Outline, Page};
 use rootline_protocol::NodeId;
 pub(crate) use routes::{Leg, RouteWriter};
 pub use routes::{Route, Routes};

@@ -249,27 +249,50 @@ impl Page {
 
     /// Every node's key and events, unless only a copy's outline was read. They are decoded once.
     pub fn payloads(&self) -> Option<&Payloads> {
-        self.payloads.get_or_init(|| self.payloads_anew()).as_ref()
+        let decode = || self.decode_payloads().filter(|payloads| payloads.len() == self.outline.ids.len());
+        self.payloads.get_or_init(decode).as_ref()
     }
 
-    /// The same, which the page does not keep.
-    pub fn payloads_anew(&self) -> Option<Payloads> {
-        self.decode_payloads().filter(|payloads| payloads.len() == self.outline.ids.len())
+    /// For a page that is no copy, and a reader who may want few of its nodes.
+    pub fn expand(&self) -> Option<Expanded> {
+        let Body::Plain(body) = &self.body else { return None };
+        let (mut reader, nodes) = (Reader(body), self.outline.ids.len());
+        let keys = reader.field()?;
+        let keys = if keys.is_empty() { None } else { Some(KeyList::decode(keys, nodes)?) };
+        let (ends, events) = Payloads::expand(reader.0, nodes).filter(|(ends, _)| ends.len() == nodes)?;
+        Some(Expanded { ends, events, keys })
     }
 
     fn decode_payloads(&self) -> Option<Payloads> {
-        let mut reader = match &self.body {
-            Body::Plain(body) => Reader(body),
-            Body::Copy([head, _, keys, body]) => {
-                let keys = Some(keys).filter(|keys| !keys.is_empty());
-                return Some(SpanHead::decode(head)?.all_rows(body, keys)?.payloads);
-            }
+        let Body::Copy([head, _, keys, body]) = &self.body else {
+            let Expanded { ends, events, keys } = self.expand()?;
+            return Some(with_keys(Payloads::from_encoded(ends, events)?, keys.as_ref(), 0));
         };
-        let (nodes, keys) = (self.outline.ids.len(), reader.field()?);
-        let (ends, bytes) = Payloads::expand(reader.0, nodes)?;
-        let events = Payloads::from_encoded(ends, bytes)?;
-        if keys.is_empty() { Some(events) } else { Some(KeyList::decode(keys, nodes)?.add_to(&events, 0..)) }
+        let keys = Some(keys).filter(|keys| !keys.is_empty());
+        Some(SpanHead::decode(head)?.all_rows(body, keys)?.payloads)
     }
+}
+
+/// A page's keys and events, decompressed. A path has a few dozen of a shared page's nodes, so only those are put together.
+pub struct Expanded {
+    /// Of each node's events, which are not checked yet.
+    ends: Vec<u32>,
+    events: Vec<u8>,
+    keys: Option<KeyList>,
+}
+
+impl Expanded {
+    /// Of the nodes at these positions. `None` if they are damaged.
+    pub fn payloads(&self, nodes: Range<usize>) -> Option<Payloads> {
+        let start = self.ends.get(..nodes.start)?.last().copied().unwrap_or(0);
+        let ends = Vec::from_iter(self.ends.get(nodes.clone())?.iter().map(|end| end - start));
+        let events = self.events.get(start as usize..)?.get(..ends.last().map_or(0, |&end| end as usize))?;
+        Some(with_keys(Payloads::from_encoded(ends, events.to_vec())?, self.keys.as_ref(), nodes.start))
+    }
+}
+
+fn with_keys(events: Payloads, keys: Option<&KeyList>, first: usize) -> Payloads {
+    keys.map(|keys| keys.add_to(&events, first..)).unwrap_or(events)
 }
 
 #[test]

@@ -4,6 +4,7 @@
 pub mod held;
 
 use std::hash::Hash;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -19,10 +20,10 @@ use crate::base::fault::{Fault, Outcome};
 use crate::base::wire::detached;
 use crate::base::{Caller, Trace};
 use crate::catalog::Tree;
-use crate::cells::format::{Address, CopyFrames, Index, Page, Routes};
+use crate::cells::format::{Address, CopyFrames, Expanded, Index, Page, Routes};
 use crate::format::cell_runs::RunsManifest;
 use crate::format::file::Extent;
-use crate::format::names::Folder;
+use crate::format::names::{FileKey, Folder};
 use crate::format::span::KeyFrames;
 use crate::format::span_row::{Place, SpanCopy};
 use crate::span::{Frame, FrameName, Span, usable};
@@ -69,7 +70,9 @@ pub struct PagePlace {
 /// It does not keep its frame, which is freed once the cache of frames has evicted it.
 pub struct DecodedPage {
     ids: Vec<u64>,
-    payloads: Payloads,
+    expanded: Expanded,
+    /// For the fault, if its nodes prove damaged.
+    file: FileKey,
     bytes: usize,
 }
 
@@ -165,8 +168,9 @@ impl DecodedPage {
         &self.ids
     }
 
-    pub fn payloads(&self) -> &Payloads {
-        &self.payloads
+    /// Of the nodes at these positions.
+    pub fn payloads(&self, nodes: Range<usize>) -> Outcome<Payloads> {
+        self.expanded.payloads(nodes).ok_or_else(|| Fault::Damaged(self.file.path().into()))
     }
 }
 
@@ -275,9 +279,15 @@ impl<K: From<RunPart> + From<FrameName> + Hash + Eq + Clone + Send + Sync + 'sta
                 };
                 let decode = move || {
                     let page = Page::open(&frame)?;
-                    Some(DecodedPage { payloads: page.payloads_anew()?, ids: page.outline.ids, bytes })
+                    Some(DecodedPage {
+                        expanded: page.expand()?,
+                        ids: page.outline.ids,
+                        file: folder.data(file),
+                        bytes,
+                    })
                 };
-                let page = storage.runtime.compute(bytes, decode).await;
+                // It only decompresses, which takes under half as long as usual work on as many bytes.
+                let page = storage.runtime.compute(bytes / 2, decode).await;
                 page.ok_or_else(|| Fault::Damaged(folder.data(file).path().into()))
             }
         };

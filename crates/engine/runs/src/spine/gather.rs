@@ -158,7 +158,7 @@ impl<'a> Gatherer<'a> {
             rows.ids[positions].to_vec()
         } else {
             let decoded = self.reader.decode(self.tree, page.place, trace).await?;
-            payloads.extend_from(decoded.payloads(), positions.clone());
+            payloads = decoded.payloads(positions.clone())?;
             page.page.outline.ids[positions].to_vec()
         };
         Ok(Some(Nodes { parent: *parent, ids, payloads }))

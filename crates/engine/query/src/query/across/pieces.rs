@@ -119,14 +119,14 @@ impl Survey {
         let page = self.queries.runs.decode(&self.tree, place, &Trace::default()).await?;
         let mut parent = depths.start.checked_sub(1).and_then(|above| piece.id_at(above));
         let select = move || {
-            let (ids, payloads, mut rows) = (page.ids(), page.payloads(), Rows::default());
-            for (depth, at) in depths.zip(positions) {
-                for_job.push(&mut rows, depth, ids[at], payloads.get(at));
-                rows.parents.resize(rows.len(), parent.replace(ids[at]));
+            let (payloads, mut rows) = (page.payloads(positions.clone())?, Rows::default());
+            for ((depth, &id), payload) in depths.zip(&page.ids()[positions]).zip(payloads.iter()) {
+                for_job.push(&mut rows, depth, id, payload);
+                rows.parents.resize(rows.len(), parent.replace(id));
             }
-            rows
+            Ok(rows)
         };
-        Ok(selector.compute(&self.queries.runtime, bytes, select).await)
+        selector.compute(&self.queries.runtime, bytes, select).await
     }
 
     async fn rows_of_stay(&self, piece: &Piece, selector: &Arc<Selector>) -> Result<Rows> {

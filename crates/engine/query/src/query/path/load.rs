@@ -138,8 +138,8 @@ async fn encode(
 ) -> Result<Option<Encoded>> {
     Ok(match (recipe.part(), &read) {
         (Some(encoded), _) => Some(encoded),
-        (None, Read::Span(_)) => usable(&question.tree, recipe.encode(read, memory).await)?,
-        (None, Read::Blocks(_) | Read::Pages(_)) => Some(recipe.encode(read, memory).await?),
+        (None, Read::Span(_) | Read::Pages(_)) => usable(&question.tree, recipe.encode(read, memory).await)?,
+        (None, Read::Blocks(_)) => Some(recipe.encode(read, memory).await?),
     })
 }
 

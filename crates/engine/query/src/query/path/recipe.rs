@@ -197,11 +197,12 @@ impl Recipe {
             (Source::Pages { chains, .. }, Read::Pages(pages)) => {
                 let mut rows = Rows::default();
                 for (chain, page) in chains.iter().zip(pages) {
-                    let (ids, payloads) = (page.ids(), page.payloads());
-                    for (depth, at) in
-                        chain.depths.clone().zip(chain.position..).filter(|row| row.0 >= depths.start)
-                    {
-                        selector.push(&mut rows, depth, ids[at], payloads.get(at));
+                    let nodes = chain.position..chain.position + chain.depths.len();
+                    let (payloads, ids) = (page.payloads(nodes.clone())?, &page.ids()[nodes]);
+                    for ((depth, &id), payload) in chain.depths.clone().zip(ids).zip(payloads.iter()) {
+                        if depth >= depths.start {
+                            selector.push(&mut rows, depth, id, payload);
+                        }
                     }
                 }
                 rows
