@@ -45,3 +45,56 @@ Compact replies without keys were already cached in **segments**, as they are se
 | Finding segments by the leaf's tower, as compact replies do | Not built. Seven of eight entries are thin, and their tower takes a round more. The spine's row names the high nodes anyway |
 | Segments that only refer to the cached columns | Not built. They need no copy, but keep three chunks for each part, and must look up each of them |
 | Sending segments without a copy | In the test program with four pairs, `sendfile` took 0.20 ms a MB and `vmsplice` 0.17 to 0.19, against 0.24. The receiver took a little more. That is 0.3 to 0.6 ms a query, and would need memory that is never reused while the kernel refers to it |
+| Leaving 50% or 85% of each cache to new values, in place of 10% | Lean paths after 90 s, side by side on two cores each, with 1 GiB: 8.1 and 7.3 reads a path against 8.5, at 70 and 83 paths a second against 72. Single runs, and within their noise |
+| Huge pages on query nodes | In the same runs: 87 paths a second and 6.3 reads, with 0.7 GB against 0.6. That may be a gain, but it costs memory and was not repeated |
+
+## The path's end
+
+A path that forks from the middle of a copy decoded all of that copy, and encoded its first nodes for itself. That was 12% of a query node in `search`, and 29% in `comb`, where 0.9.0 was still ahead.
+Such a copy is now kept decoded, in a twentieth of the memory for parts. The path's share is cut at multiples of 4,096 and of 512, so at most 1,023 nodes are encoded for it alone.
+
+A shared page was also put together whole, with its keys, for the 15 or so nodes that a path has in it. Now only those are, and most pages are decompressed without a change of thread. By the profile below that is up to a tenth of a lean path. **It was not timed alone.** These short runs read few pages.
+
+Cells are queries a second, CPU ms and the p99 in ms. Each is one run of 8 s. The host's noise moves them by a fifth, so only `comb` shows a clear gain.
+
+| | 0.9.0 | segments | and these two |
+|---|---|---|---|
+| `comb` | 698, 4.4, 151 | 551, 5.1, 307 | 833, 3.6, 170 |
+| `search` | 704, 4.1, 266 | 577, 4.5, 251 | 634, 4.1, 191 |
+| `late`, with 0.9.0 at another time | 424, 6.9, 384 | 564, 4.6, 260 | 664, 4.1, 211 |
+| `chains` | 287, 10, 456 | 284, 8.3, 336 | |
+| `hops` | 371, 8.9, 306 | 437, 5.7, 282 | |
+| `hubs` | 534, 5.1, 256 and 631, 4.6, 255 | 455, 5.5, 204 | 610, 4.4, 197 |
+
+Two more runs of `hubs` had p99s of 1.6 s with segments, and 8.5 s with all changes. In the second the machine had no idle core and the query node got a fifth of one, so I take them for spoiled by other work. The run in the table repeated it.
+
+## The main job on 32 cores
+
+This is `search` for 45 s with seed 7211, in the order of the runs. The new build has all three changes, the hot share of 50% that was then dropped, and other work on proofs and the levels' jobs.
+
+| | stolen, s | queries a second | p50 / p99, ms | CPU ms | reads | cold p99 |
+|---|---|---|---|---|---|---|
+| f34497fd | 1 | 671 | 286 / 531 | 11 | 5.7 | 514 |
+| new | 1 | 809 | 238 / 412 | 11 | 4.9 | 552 |
+| f34497fd | 6 | 693 | 279 / 482 | 12 | 5.2 | 596 |
+| new | 59 | 680 | 277 / 618 | 10 | 5.1 | 850 |
+| f34497fd | 26 | 592 | 327 / 582 | 13 | 5.5 | 518 |
+| new | 66 | 684 | 281 / 521 | 9.7 | 5.7 | 549 |
+
+**The targets of 0.3 s and 7 ms are missed.** Only the first pair was quiet. The median rates lie within each other's range, and the CPU fell by about a sixth.
+
+## What stands in the way
+
+**A path's cost doubles in the first minute of appends, and short runs hide that.** On 8 cores with 2 GiB, the rate fell from 900 to 470 a second in 45 s. Within each second the p99 was 1.4 to 2.2 times the median, and alike for all classes and filters. So the order of sending holds, and the p99 is that of the slowest seconds.
+
+What grows is the part below the trunk, which few paths share. These are lean paths (`--phases rare --matching-keys`) after 100 s of appends, with segments alone:
+
+| the node's memory | paths a second | CPU ms | reads | p99, ms |
+|---|---|---|---|---|
+| 1.5 GiB | 426 | 5.9 | 5.5 | 457 |
+| 12 GiB, of which it used 5.2 GB | 2,122 | 1.3 | 0.5 | 128 |
+
+The CPU is the node's cores divided by the rate. So **the caches are too small for the newest cells' pages, routes and heads,** and no share for new values mends that. They would have to be kept in a smaller form, or only the parts that paths use.
+With 1.5 GiB, requests to the store took 27% of the CPU, or 0.3 ms each. Decoding pages took 17%, and climbs 7%. The allocator had 14%, spread over all of those.
+
+Whether the fixes of memory since 0.10.0 cost anything was not settled, since the one run of 0.10.0 shared its cores with a build. They make the caches smaller, which by the table above can only add reads.

@@ -33,6 +33,7 @@ pub use path::{Fold, PathReply};
 use rootline_protocol::{Code, Error, EventFilter, NodeId, Result};
 pub use select::Selector;
 
+use self::path::forks::Forks;
 use self::path::homes;
 use self::path::light_trees::LightTrees;
 use self::path::part::{Encoded, PartKey};
@@ -47,6 +48,8 @@ use crate::store::Cache;
 const NARROWING: &str = "narrow it to fewer kinds, one subtree (`under`), a range of depths, a shorter `within` or a simpler regular expression";
 /// The most that is read of a tree's archives before a path asks for it. It holds all pointers of about 100 million nodes.
 const OPENED_BYTES: u64 = 8 << 20;
+/// Decoded copies get one part in so many of the memory for parts.
+const FORKS_SHARE: u64 = 20;
 
 type Spans = old_spans::Spans<PartKey>;
 
@@ -57,6 +60,7 @@ pub struct Queries {
     runs: Reader<PartKey>,
     /// What replies are made of, as it is stored or as it was encoded.
     parts: Arc<Cache<PartKey>>,
+    forks: Forks,
     encodings: Flights<PartKey, Encoded>,
     limits: Limits,
     pub homes: homes::Homes,
@@ -72,7 +76,8 @@ pub struct Queries {
 
 impl Queries {
     pub fn new(storage: &Storage, shares: &Shares) -> Arc<Self> {
-        let parts = Arc::new(Cache::new(shares.parts, storage.runtime.clone()));
+        let for_forks = shares.parts / FORKS_SHARE;
+        let parts = Arc::new(Cache::new(shares.parts - for_forks, storage.runtime.clone()));
         Arc::new(Queries {
             runtime: storage.runtime.clone(),
             spans: Spans::new(shares.spans, parts.clone(), &storage.runtime),
@@ -82,6 +87,7 @@ impl Queries {
                 shares.climbs(),
             ),
             parts,
+            forks: Forks::new(for_forks, storage.runtime.clone()),
             encodings: Flights::default(),
             homes: homes::Homes::default(),
             light_trees: LightTrees::default(),

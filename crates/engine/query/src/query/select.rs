@@ -125,11 +125,13 @@ impl Selector {
         self.push_events(&mut rows.payloads, payload);
     }
 
-    /// The same for some rows of a path.
-    pub fn select(&self, mut all: Rows, rows: Range<usize>) -> Rows {
-        if self.keeps_all() && self.keys == Keys::All && rows.len() == all.len() {
-            return all;
-        } else if self.matching_only {
+    /// The same for the rows of a path.
+    pub fn select(&self, all: Rows) -> Rows {
+        if self.keeps_all() && self.keys == Keys::All { all } else { self.select_some(&all, 0..all.len()) }
+    }
+
+    pub fn select_some(&self, all: &Rows, rows: Range<usize>) -> Rows {
+        if self.matching_only {
             let mut kept = Rows::default();
             rows.for_each(|row| self.push(&mut kept, all.depths[row], all.ids[row], all.payloads.get(row)));
             return kept;
@@ -141,10 +143,12 @@ impl Selector {
                 _ => self.push_events(&mut payloads, payload),
             }
         }
-        all.depths.truncate(rows.end);
-        all.ids.truncate(rows.end);
-        drop((all.depths.drain(..rows.start), all.ids.drain(..rows.start)));
-        Rows { payloads, ..all }
+        Rows {
+            depths: all.depths[rows.clone()].into(),
+            ids: all.ids[rows].into(),
+            payloads,
+            ..Rows::default()
+        }
     }
 
     /// Adds the node's matching events, and its key if that is wanted.

@@ -6,8 +6,8 @@ use rootline_engine::Settings;
 use rootline_protocol::{Event, EventFilter, Format, Keys, Leaves, PathQuery, PathsQuery, Payloads};
 use rootline_sim::Tree;
 use rootline_sim::layout::Object;
-use rootline_sim::workload::fall_silent;
-use rootline_sim::world::World;
+use rootline_sim::workload::{fall_silent, inputs};
+use rootline_sim::world::{Mishap, World};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::kit::*;
@@ -133,5 +133,32 @@ fn the_blocks_of_a_small_tree_take_one_read_for_each_file() {
         let reads = requests.iter().filter(|read| read.is_from("query-0") && read.reads(Object::Data));
         let starts: Vec<_> = reads.map(|read| read.range.as_ref().map(|range| range.start)).collect();
         assert!(!starts.is_empty() && starts.iter().all(|&start| start == Some(0)), "{starts:?}");
+    });
+}
+
+#[test]
+fn paths_that_fork_from_one_long_copy_each_get_their_own_nodes_and_events() {
+    stories(0..1, |world| async move {
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], with_long_copies(settings())).await;
+        let windows = world.store.trap_all(Mishap::Error, |request| request.writes(Object::RunsManifest));
+        let mut pen = Pen::start(&tree, 1).await;
+        for _ in 0..100 {
+            pen.write(60).await;
+        }
+        wait(5.0).await;
+        windows.release();
+        fall_silent(&cluster).await;
+        assert!(copied_nodes(&world) > 5000, "{}", copied_nodes(&world));
+
+        let depths = [511, 512, 513, 1024, 4095, 4096, 4097, 4607, 4608, 4609];
+        for depth in depths.into_iter().chain((0..20).map(|_| world.dice.roll(0..6000))) {
+            let others = [0; 2].map(|_| inputs::path_query(&world.dice, depth));
+            for query in
+                [of_kinds(["log"]), of_kinds(["fault"]), PathQuery::default()].into_iter().chain(others)
+            {
+                let (leaf, format) = (pen.stream + u64::from(depth), inputs::format(&world.dice));
+                tree.narrowed_path("query-0", leaf, &query, format).await.unwrap();
+            }
+        }
     });
 }

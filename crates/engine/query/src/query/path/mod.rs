@@ -4,6 +4,7 @@
 //! `load`ed and made into a `part` by its `recipe`, while `reply` sends the earlier ones. No size of path is too large
 //! for either half. What `segments` has cached of earlier replies skips both.
 
+pub(super) mod forks;
 pub mod held;
 pub mod homes;
 pub mod light_trees;

@@ -11,6 +11,7 @@ use rootline_protocol::reply::{self, Columns, Group};
 use rootline_protocol::{Format, Keys, Result, Rows};
 
 use super::Question;
+use super::forks::DecodedCopy;
 use super::part::{Encoded, PartKey, PathRange, Shape};
 use super::segments;
 use super::step::{Source, Stay, Step};
@@ -176,7 +177,9 @@ impl Recipe {
     pub async fn encode(self, read: Read, memory: Option<Permit>) -> Outcome<Encoded> {
         let (question, key, bytes) = (self.question.clone(), self.key(), self.encoding_bytes() / COPIES);
         let (queries, has_regex) = (question.queries.clone(), question.selector.filter.regex.is_some());
-        let work = move || (self.complete(read), memory).0;
+        let partial = self.span().filter(|span| span.head.depths() != self.step.depths);
+        let copy = partial.map(|span| queries.forks.copy(&question, self.to_decode(span)));
+        let work = move || (self.complete(read, copy), memory).0;
         let encoding = async move { question.selector.compute(&question.queries.runtime, bytes, work).await };
         match has_regex {
             // What is shared runs to its end even if all its callers leave, and this may take minutes.
@@ -185,13 +188,16 @@ impl Recipe {
         }
     }
 
-    fn complete(mut self, read: Read) -> Outcome<Encoded> {
+    fn complete(mut self, read: Read, copy: Option<Arc<DecodedCopy>>) -> Outcome<Encoded> {
         let (question, depths) = (self.question.clone(), self.step.depths.clone());
         let Question { queries, selector, format, .. } = &*question;
         let rows = match (&self.step.source, read) {
             (Source::Span(span), Read::Span(frames)) => {
                 let [start, end] = [depths.start, depths.end].map(|depth| (depth - span.head.depth) as usize);
-                selector.select(frames.decode(span, &selector.filter)?, start..end)
+                match copy {
+                    Some(copy) => selector.select_some(copy.rows(&question, span, &frames)?, start..end),
+                    None => selector.select(frames.decode(span, &selector.filter)?),
+                }
             }
             (Source::Stays { stays, .. }, Read::Blocks(blocks)) => select(&question, stays, depths, blocks)?,
             (Source::Pages { chains, .. }, Read::Pages(pages)) => {

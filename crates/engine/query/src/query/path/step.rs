@@ -155,7 +155,8 @@ impl Step {
             let (depth, ids, node_bytes) = match nodes {
                 Nodes::Stay { depth, ids, node_bytes, .. } => (depth, ids, node_bytes as usize),
                 Nodes::Span(span) => {
-                    steps.push(Step { depths, source: Source::Span(span) });
+                    let cut = question.queries.forks.cut(question, &span, depths).into_iter();
+                    steps.extend(cut.map(|depths| Step { depths, source: Source::Span(span.clone()) }));
                     continue;
                 }
                 Nodes::Page { .. } => unreachable!("it is in a page"),
