@@ -68,6 +68,8 @@ Cells are queries a second, CPU ms and the p99 in ms. Each is one run of 8 s. Th
 
 Two more runs of `hubs` had p99s of 1.6 s with segments, and 8.5 s with all changes. In the second the machine had no idle core and the query node got a fifth of one, so I take them for spoiled by other work. The run in the table repeated it.
 
+In `search`, the compact format went from 574 to 719 queries a second against f34497fd, and JSON from 146 to 156, in one run of 6 s each. JSON has no segments. Compressed replies, the Python client and short paths were not timed.
+
 ## The main job on 32 cores
 
 This is `search` for 45 s with seed 7211, in the order of the runs. The new build has all three changes, the hot share of 50% that was then dropped, and other work on proofs and the levels' jobs.
