@@ -19,7 +19,7 @@ use crate::lsm::View;
 /// A keeper that a large job would make busier than this offers it to others first.
 const HAS_ROOM_PERCENT: usize = 50;
 /// The first merge is late once it has taken so many times as long as a node that waits for it would need.
-const LATE: u32 = 2;
+const LATE: f64 = 1.5;
 
 pub(super) struct LogMerge {
     pub slots: Range<u64>,
@@ -37,7 +37,19 @@ impl Visit<'_> {
     pub(super) fn is_awaited(&self, duty: Duty, view: &View, claim: &Claim<Work>) -> bool {
         (duty == Duty::Owner || duty == Duty::Keeper && self.is_an_owners(claim))
             && !log_merges::is_ahead(&view.manifest, &claim.work)
+            && !self.has_fresh_rival(view, claim)
             && policy::holds_up_appends(view, &claim.work, &self.tree.storage.settings)
+    }
+
+    /// Whether the job has been raced for too short a time to say that the race is stuck too.
+    pub(super) fn has_fresh_rival(&self, view: &View, claim: &Claim<Work>) -> bool {
+        let storage = &self.tree.storage;
+        view.manifest.jobs.claims.iter().any(|rival| {
+            let age = storage.runtime.unix_ms().abs_diff(rival.job);
+            rival.work == claim.work
+                && rival.job > claim.job
+                && u128::from(age) < storage.settings.store_deadline.as_millis()
+        })
     }
 
     /// The slots and the holder of the log's first merge, if that is another's and late.
@@ -47,7 +59,7 @@ impl Visit<'_> {
         // A job's number is the time of its claim.
         let taken = storage.runtime.age(claim.job).max(first_for);
         let full_logs = log_merges::bytes(view, slots) as f64 / storage.settings.log_bytes as f64;
-        let is_late = taken >= LATE * self.compactor.load.merge_time().mul_f64(full_logs.max(1.0))
+        let is_late = taken >= self.compactor.load.merge_time().mul_f64(LATE * full_logs.max(1.0))
             // It may have ended long ago, and its holder needs time to see that its turn has come.
             && first_for >= storage.settings.merge_interval;
         (is_late && claim.holder != self.compactor.membership.me.id).then(|| (slots.clone(), claim.holder))

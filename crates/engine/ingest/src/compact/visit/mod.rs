@@ -167,11 +167,9 @@ impl Planner<PartitionJobs> for Visit<'_> {
             let is_own =
                 |claim: &Claim<Work>| claim.holder == me && policy::is_log_merge(&view.manifest, &claim.work);
             let is_merging = view.manifest.jobs.claims.iter().any(is_own);
-            driver.standing.note_progress(
-                view.manifest.floor,
-                is_merging,
-                policy::is_filling(&view, settings),
-            );
+            let is_raced = view.manifest.jobs.claims.iter().any(|claim| self.has_fresh_rival(&view, claim));
+            let is_awaited = policy::is_filling(&view, settings) && !is_raced;
+            driver.standing.note_progress(view.manifest.floor, is_merging, is_awaited);
         }
         let is_alone = compactor.membership.roster().count(Role::Compact) == 0 || driver.standing.stands_in();
         let is_resting = driver.standing.is_resting() || compactor.load.was_busy_lately();
