@@ -28,8 +28,42 @@ however many cores were idle, and its appends were refused at 512 MiB. On nine m
 - A reminder of a claim was an offer that nobody could refuse, so a slow holder got a further job with it. It is now no offer.
 - An owner leaves its merges when it uses half of the cores that other programs leave it. Others count for at most half of the machine, so that a cluster on one machine does not read what its owners have in memory.
 
+## What it gains
+
+Real processes on 8 cores: one partition got 200,000 nodes a second from a small owner, for 60 s. The three compact nodes ran for 2, 6 and 6% of each 100 ms, by SIGSTOP. The new program also had other changes of that day.
+
+| lag in s, two runs each | f34497fd | new |
+|---|---|---|
+| the merges', median | 15.1, 11.7 | 8.0, 9.2 |
+| the merges', worst | 33.0, 21.1 | 13.2, 15.6 |
+| the levels', worst | 68, 57 | 41, 47 |
+
+No run had a refusal, and the new lag was not flat in the first run: its worst rose from 8 to 13 s by quarter.
+
+On nine machines with one of each role a third slower, each build ran once:
+
+| | f34497fd | with the levels' and the owners' changes | also with this one |
+|---|---|---|---|
+| the longest merge of a log, s | 10.1 | 4.1 | 4.2 |
+| the merges' lag: median, worst | 7.5, 25.2 | 6.7, 11.3 | 5.9, 9.6 |
+| the levels' lag: median, worst | 18.4, 42.8 | 12.5, 20.3 | 13.7, 27.9 |
+
+So most of the gain there came before this change, and **the levels' worst lag still misses 20 s.** Of the merges' lag, 3 s are the time to fill 32 MiB, 1.6 s the merge, and the rest a keeper's looks and swaps.
+
+In the stories of `appends/logs_behind.rs`, a merge that hangs costs a lag of 8 to 9 s, and cost 18. With links of 1.5 times the log's rate, and one of a half, f34497fd lagged by 20 to 25 s. The story's present links are faster, and were not tried on it.
+
+## Many kinds: a patch
+
+[This patch](many-kinds-in-merges.patch) takes the compact node of `memory/many_kinds_kill_compact_nodes` from 823 MiB to 353 and 321, with `--memory 512MiB`. Compression was not the cause, since a head lists its kinds as they are:
+
+- A log's merge took 64 MiB of slots, although their kinds need four times that again. The patch counts this against the merge's size.
+- A merge of the kinds' table holds a file of each input, and reserved 24 bytes for a row that takes over 300. The patch reserves the most that a row can take, and gives that table files of 8,192 rows in place of 131,072.
+
+It came too late for the whole suite, and only the stories on kinds have run with it. A story under a refusing allocator of 32 MiB, with 40,000 long kinds, still failed with it. That limit also counts the simulated store, and the cause was not traced.
+
 ## Wrong guesses
 
+- A race that began at twice the racer's time often ended just after the owner's patience of 14 s. The owner then stood in for two minutes. It now waits for a young race, which fixed five of six rounds of the story. The sixth lagged by 20.2 s, until races began at 1.5 times.
 - Letting the owner take over any overdue claim, and not only the first, passed merges back and forth while the store took no uploads: 20 swaps a minute, where a story allows 2.
 - A race counted a merge's time from when the racer had first seen it, which is a whole fill too late. A job's number is the time of its claim, and gives the true age.
 - A slow keeper waited half of its own merge's time for a helper. Where all were equally slow, that only added to the lag.
