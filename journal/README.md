@@ -35,6 +35,8 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## Appends and the log
 
+- [Shorter commits for writers that wait for each other](shorter-commits.md)
+- [A proof needs the log's end as of its call](proofs-as-of-the-call.md)
 - [The commit protocol](commit-protocol.md)
 - [Ids](ids.md)
 - [Finding parents](finding-parents.md)
@@ -50,6 +52,8 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## Compaction and age
 
+- [Several merges of one log](several-merges-of-one-log.md): claims that are published in order, and load by real speed.
+- [A slow compact node only does less of the levels](slow-compact-nodes.md)
 - [Compaction: tiered against levelled](compaction.md)
 - [A tree that ages](ageing.md)
 - [Light and idle trees](many-trees.md)
@@ -58,6 +62,8 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## Path queries
 
+- [Popular paths](popular-paths.md): why 0.10.0 answered fewer paths than 0.9.0, and why a path's cost grows.
+- [Paths of many blocks](paths-of-many-blocks.md): where a p99 of 6 s comes from, and nine shapes against 0.9.0.
 - [Keys apart](keys.md)
 - [Keys' index rows](key-rows.md)
 - [What a rare-kind query costs its node](rare-kind-queries.md)
@@ -149,6 +155,9 @@ Each file records one design decision: the problem, the options with their numbe
 - [A third of the machines lost](a-third-lost.md)
 - [The final design on separate machines](separate-machines.md)
 - [The figures of 0.10.0](figures-of-0.10.0.md): nine shapes, links and a rolling restart on one machine, against 0.9.0.
+- [A slow owner loses only what it cannot carry](relief-in-proportion.md)
+- [A slow query node only does less](slow-query-nodes.md)
+- [The main job beside one slow machine](one-slow-machine.md): nine machines, the brief's tree, and what stands in the way.
 - [0.10.0 on separate machines](machines-of-0.10.0.md)
 - [Where a large tree's paths spend their reads](reads-of-a-large-tree.md): on promotions below the last trunk, and not on the number of runs.
 - [Where the time goes](where-the-time-goes.md)
