@@ -848,8 +848,30 @@ No second reader has checked these.
 
 ## With several merges of one log
 
-No second reader has checked this.
+[A second reader](#a-reading-of-the-changes-since-f34497fd) has checked this.
 
 | test | change |
 |---|---|
 | `a_backlog_is_shared_among_the_builders_…` | Its `fan_in` is 32, and was 16. Its seeds and assertions are the same. It passed only where its backlog was built before any merge of the levels, which takes at most 16 windows. Other run boundaries give 17, and their merge is one job of half of all bytes, which no sharing can even out. On f34497fd it failed so with `STORY_ROUND` 2 and 3 |
+
+## A reading of the changes since f34497fd
+
+The reader is a model that wrote none of these changes. It only read, and ran neither the tests nor the edits that it proposes.
+
+| test | change | verdict | why |
+|---|---|---|---|
+| `triage/mark_through_a_pruned_tree_makes_a_false_return` | Deleted, for `a_pruning_changes_no_return_and_no_time_of_a_fix` | **weaker** | The script was right. The story has no campaign before the last own node of a tree that lacks the bug, so it should pass even if a pruning stored no `last_runs_ms`. Add the orders `rr` and `rrc` |
+| `a_giant_cell_of_long_branches_…` | Allows 6 reads that are not of an index, where it allowed 10 of any sort | **weaker** | The old bound depended on the log's last merges. A path that falls back to its blocks still fails, but nothing bounds the reads of indexes. Bound those too, by the 7 that were seen |
+| `a_node_that_has_met_a_damaged_file_reads_the_repaired_one` | The second query may read sound files, and the first must read one | **weaker** | The old test was wrong, since two queries may take the same nodes from different files. A node that still tries the damaged file fails, as before. One that never caches the repaired file passes. Demand no reads of a third query |
+| `a_backlog_is_shared_among_the_builders_…` | `fan_in` is 32, and was 16 | as strict on windows | It is a changed workload, but the old one passed only where no merge came. That merge is one job since the tree has one cell, which `a_merge_of_one_large_cell_is_shared` keeps open |
+| `a_busy_log_spends_more_requests_…` | Compares records with the slots' keys, and not their writes | stricter | Each key was written once, and now twice where writers wait. It also demands that only those writers get the second write |
+| `stored/single_tree_restore_leaves_stale_caches` (c9ab55a3) | Also waits until the lost node's slots are collected | as strict | The old script was wrong: while a slot is left, the node is not lost. The query node, its caches and the verdict are untouched, and a log that stays fails the script |
+| `triage/pruning_makes_copies_beside_own_nodes_returns` | Deleted | as strict | The third case of `a_copy_is_no_return_after_a_pruning_…` is the same. It expected the false return, which was wrong, and now forbids it |
+| `triage/mark_through_an_archive_misses_a_former_signature` | Deleted | as strict | `a_mark_by_a_new_signature_through_an_import_…` has its steps, with recorded copies in place of a real import |
+| `stalls/description_never_catches_up_with_a_busy_log`, `a_slow_merge_that_makes_progress_is_begun_once`, `a_builder_that_has_lost_its_jobs_…` | No longer expected to fail. The two stories have moved | stricter | Their bodies are the same |
+| `a_whole_number_is_exact_or_an_error` | Three comparisons have moved, and expect exact answers where they expected errors | as strict | A rounded comparison fails the first two. The third now intersects with 2.0 and not 0.5, so it shows only that such a query is answered |
+| Four `open_` tests in `dialect.rs` | Are cases of three new tests. `array_has` expects an error, and not `false` | as strict | Each old wrong answer fails. The refusal is the documented rule for lists |
+| `sql_answers/twins.py` | Takes two NaNs for equal | as strict | It was wrong, since no answer with a NaN could match. A NaN still differs from every number and from null |
+| `the_bytes_of_formats_8_and_9_stay_readable` | Renamed, with a case for 12 | stricter | The old bytes and values stay |
+| The stand-in's statistics in `objects.rs` | Accepts any `slow_disk_calls` | as strict | That count is new, and depends on the machine |
+| The unit tests of the balancer and of the benchmark's report, `the_row_of_another_cell_…`, `catch_up_on_slow_links` | New signatures, fields and helpers | as strict | Their inputs and assertions stay |

@@ -4,4 +4,4 @@
 
 The answer was right. `recover` had found the node's slots in `log-b/`, and written them to `log-a/` again. The script slept for 140 s and assumed that the log was gone. In four traced runs, the last copy went after 138.0 to 139.5 s.
 
-The script still sleeps as long, and then waits until those slots are gone. Its verdict is unchanged. Nobody but the author has checked this change, and the collection was not timed on aa65aa52.
+The script still sleeps as long, and then waits until those slots are gone. Its verdict is unchanged. [A second reader](../changed-tests.md#a-reading-of-the-changes-since-f34497fd) found it as strict. The collection was not timed on aa65aa52.
