@@ -216,7 +216,8 @@ fn a_giant_cell_of_long_branches_is_merged_whole_and_its_paths_stay_in_the_level
             let is_index = |read: &Request| read.range.as_ref().is_some_and(|range| range.start == 0);
             let requests = cold_path(&tree, tip).await;
             let blocks = requests.iter().filter(|read| read.reads(Object::Data) && !is_index(read)).count();
-            assert!(blocks <= 6, "{blocks} reads of blocks");
+            let indexes = requests.iter().filter(|read| read.reads(Object::Data) && is_index(read)).count();
+            assert!(blocks <= 6 && indexes <= 7, "{blocks} reads of blocks, and {indexes} of indexes");
         }
         assert_intact(&tree).await;
     });

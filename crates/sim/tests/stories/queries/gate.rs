@@ -176,7 +176,7 @@ async fn record_all_copies(
 #[test]
 fn a_pruning_changes_no_return_and_no_time_of_a_fix() {
     const NIGHTS: [&str; 4] = ["main-1", "main-2", "main-3", "main-4"];
-    for nodes in ["r", "rfc", "fc", "rCC", "RCC", "RFC", "CFC", "CRr"] {
+    for nodes in ["r", "rr", "rrc", "rfc", "fc", "rCC", "RCC", "RFC", "CFC", "CRr"] {
         stories(0..1, |world| async move {
             let (tree, mut pen) = with_tables(&world, 1).await;
             let root = pen.write_alike(1, None, b"kept").await;

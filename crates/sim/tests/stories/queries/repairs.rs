@@ -166,6 +166,10 @@ fn a_node_that_has_met_a_damaged_file_reads_the_repaired_one() {
         assert!(first.iter().any(|request| request.reads(Object::Cells) && !is_spoiled(request)));
         // It may read a sound file that the first did without, since a trunk and a run can have the same nodes.
         assert!(!second.iter().any(|request| request.reads(Object::Cells) && is_spoiled(request)));
+        assert!(
+            !ask().await.iter().any(|request| request.reads(Object::Cells)),
+            "it caches what it has read"
+        );
     });
 }
 
@@ -410,12 +414,18 @@ fn a_merge_that_fails_on_a_damaged_table_gives_way_to_its_repair() {
         let (tree, mut pen) = built_trunk(&world, settings).await;
         let key = file_of_spine(&tree);
         spoil(&world, &key, false);
-        for _ in 0..10 {
-            pen.write(200).await;
-            wait(2.0).await;
+        // Whether the merge that is due takes that file depends on the sizes of the runs beside it.
+        for rounds in 1.. {
+            for _ in 0..10 {
+                pen.write(200).await;
+                wait(2.0).await;
+            }
+            let requests = world.store.requests_during(wait(5.0)).await;
+            if requests.iter().any(|request| request.key.as_ref() == key) {
+                break;
+            }
+            assert!(rounds < 5, "no job fails on it");
         }
-        let requests = world.store.requests_during(wait(5.0)).await;
-        assert!(requests.iter().any(|request| request.key.as_ref() == key), "no job fails on it");
         let found = tree.cluster.repair("main").await.unwrap();
         assert!(found.level_problems.is_empty(), "{found:?}");
         fall_silent(&tree.cluster).await;

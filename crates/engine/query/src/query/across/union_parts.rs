@@ -45,6 +45,7 @@ impl Encoder {
                 leaf,
                 selector: Selector::of(query),
                 format,
+                may_have_segments: false,
                 segment_ends: Vec::new(),
                 admission: survey.admission.clone(),
                 trace: Trace::default(),

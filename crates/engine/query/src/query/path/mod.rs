@@ -67,6 +67,7 @@ pub(super) struct Question {
     pub leaf: Found,
     pub selector: Selector,
     pub format: Format,
+    pub may_have_segments: bool,
     pub segment_ends: Vec<Link>,
     pub admission: Arc<Admission>,
     pub trace: Trace,
@@ -83,11 +84,6 @@ impl Question {
         // guard keys-beside-heads: `Some(selector)` -> `$.filter(|_| false)`
         let selector = Some(selector);
         Path { queries, tree, leaf, allowance, selector, recall: None, prefetch: None, may_end_below: None }
-    }
-
-    /// JSON's parts are packed one by one, and those of matching nodes must be counted.
-    pub fn may_have_segments(&self) -> bool {
-        self.format != Format::Json && !self.selector.matching_only
     }
 
     /// How much of the forgotten steps is resolved again at once.
@@ -184,9 +180,20 @@ async fn prove(
     };
     let depths = query.from_depth.unwrap_or(0)..leaf.link.depth.min(query.to_depth.unwrap_or(u32::MAX)) + 1;
     let segment_ends = segments::ends(&tree, &leaf, &selector, format, trace).await?;
+    // JSON's parts are packed one by one, and those of matching nodes must be counted. A fold would decode a whole segment at once.
+    let may_have_segments = format != Format::Json && !selector.matching_only && matches!(class, Class::Path);
     let (queries, trace) = (queries.clone(), trace.clone());
-    let question =
-        Arc::new(Question { queries, tree, leaf, selector, format, segment_ends, admission, trace });
+    let question = Arc::new(Question {
+        queries,
+        tree,
+        leaf,
+        selector,
+        format,
+        may_have_segments,
+        segment_ends,
+        admission,
+        trace,
+    });
     let plan = plan(&question, depths, query.last.unwrap_or(u32::MAX)).await?;
     Ok((question, plan))
 }

@@ -38,7 +38,7 @@ pub struct Plan {
 pub async fn plan(question: &Arc<Question>, depths: Range<u32>, last: u32) -> Result<Plan> {
     let matching_only = question.selector.matching_only;
     let first = if matching_only { depths.start } else { depths.start.max(depths.end.saturating_sub(last)) };
-    let may_have_segments = first == 0 && question.may_have_segments();
+    let may_have_segments = first == 0 && question.may_have_segments;
     let segments_to = |last| may_have_segments.then(|| segments::up_from(question, last)).flatten();
     let in_tower = question.segment_ends.iter().rev().filter(|link| link.depth + 1 < depths.end);
     let mut segments = in_tower.copied().find_map(segments_to).unwrap_or_default();

@@ -134,7 +134,7 @@ pub struct Recorder {
 impl Recorder {
     /// Only a reply from the root is recorded.
     pub fn new(question: &Question, steps: &[Step]) -> Option<Self> {
-        steps.first().filter(|first| question.may_have_segments() && first.depths.start == 0)?;
+        steps.first().filter(|first| question.may_have_segments && first.depths.start == 0)?;
         Some(Recorder { popular: question.queries.popularity.count(question, steps), ..Recorder::default() })
     }
 
