@@ -20,4 +20,3 @@ Models that tested the fixes after 0.10.0 left these. They come from reading, or
 | upgrades | Nine scripts of old marks need builds of 0.8.0 and 0.9.0, and have not run on the new signatures |
 | policies | `retention/withdrawn_policy_returns_behind_a_suspended_node` now cuts the node off later, since a withdrawal needs the roster. It is not shown to be as strict: it still passes if `time_since_any_batch` asks only serving members. The policy then stays due for 55 s, for an untraced reason. Try the same change on aa65aa52 with the old script |
 | notes | `an_idle_node_notices_that_its_last_change_of_a_tree_is_lost` is expected to fail, and no fix was tried. It was not tried on aa65aa52 |
-| paths | An outline asks in Arrow, so `fold` in `query/path/mod.rs` now gets segments, and decodes each whole with no reservation. `Step::decoded_bytes` counts a segment's compressed bytes. With very repetitive events, 1 MiB may become 100 MiB or more. Try eight Arrow paths with `keys=none` under one trunk, and then outlines with the same filter |

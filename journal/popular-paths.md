@@ -100,3 +100,7 @@ The CPU is the node's cores divided by the rate. So **the caches are too small f
 With 1.5 GiB, requests to the store took 27% of the CPU, or 0.3 ms each. Decoding pages took 17%, and climbs 7%. The allocator had 14%, spread over all of those.
 
 Whether the fixes of memory since 0.10.0 cost anything was not settled, since the one run of 0.10.0 shared its cores with a build. They make the caches smaller, which by the table above can only add reads.
+
+## Outlines get no segments
+
+An outline asks in Arrow, so it got the cached segments too. It would have decoded each whole, with no reservation, and repetitive events grow a hundredfold then. A model found that by reading. Folds now take no segments. No test shows it.
