@@ -420,17 +420,25 @@ impl Planner<RunJobs> for Shift<'_> {
             compact.map(|member| member.id).k_smallest_by_key(STAND_INS, |id| id.wrapping_sub(tree.id));
         let (others, own): (Vec<_>, Vec<_>) = stand_ins.partition(|&id| id != me);
         let leaves_jobs = are_free.into_iter().zip(schedule.takes).any(|(is_free, takes)| is_free && !takes);
-        if leaves_jobs || lag > Some(settings.store_deadline) && !driver.is_idle() {
+        // A merge that has stalled makes no lag, and the stand-ins may not be looking.
+        let is_long = |claim: &Claim<Work>| {
+            matches!(claim.work, Work::Merge { .. })
+                && storage.runtime.age(claim.job) > settings.store_deadline
+        };
+        let has_long_merge = manifest.jobs.claims.iter().any(is_long);
+        if leaves_jobs || has_long_merge || lag > Some(settings.store_deadline) && !driver.is_idle() {
             builder.outbox.remind(tree, None, others);
         }
         driver.standing.note(&manifest);
         let overdue = manifest.jobs.claims.iter().filter(|claim| {
             let is_kept = is_urgent(&claim.work) || matches!(claim.work, Work::Retry | Work::DeleteSpans);
             // It would sort no history beside other jobs.
-            let has_room = schedule.may_take(&manifest, &claim.work)
-                && (driver.is_idle() || !matches!(claim.work, Work::History(_)));
-            let stands_in = !own.is_empty() && claim.holder != repair::HOLDER && !is_kept && has_room;
-            stands_in && driver.is_overdue(&manifest, claim)
+            let has_room = || {
+                schedule.may_take(&sharing.lock().once_published(&manifest), &claim.work)
+                    && (driver.is_idle() || !matches!(claim.work, Work::History(_)))
+            };
+            let stands_in = !own.is_empty() && claim.holder != repair::HOLDER && !is_kept;
+            stands_in && driver.is_overdue(&manifest, claim) && has_room()
         });
         let is_idle = driver.is_idle();
         let ask =

@@ -82,6 +82,14 @@ impl Sharing {
         });
     }
 
+    /// Without the claims of its jobs that have ended. A busy member has room only then, since one swap also claims the next.
+    pub fn once_published(&self, manifest: &RunsManifest) -> RunsManifest {
+        let mut later = manifest.clone();
+        let has_ended = |job| self.own.get(&job).is_some_and(|own| own.steps.end.get().is_some());
+        later.jobs.claims.retain(|claim| !has_ended(claim.job));
+        later
+    }
+
     /// Whether it takes the jobs that are not urgent, and those that are. A member that rests takes what the others leave.
     pub fn takes(&mut self, are_free: [bool; 2], pace: &Pace, settings: &Settings) -> [bool; 2] {
         [false, true].map(|urgent| {

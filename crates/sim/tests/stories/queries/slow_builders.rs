@@ -140,14 +140,22 @@ fn a_merge_that_has_stalled_is_taken_over_by_a_builder_that_has_other_jobs() {
         let write = async {
             for _ in 0..100 {
                 tokio::join!(biased; zigzag(&tree, &mut pens, 1), wait(0.5));
-                let claims = manifest(&tree).jobs.claims.into_iter();
-                let merges = claims.filter(|claim| matches!(claim.work, Work::Merge { .. }));
-                sightings.extend(merges.map(|claim| (claim.job, world.now().as_secs())));
+                let manifest = manifest(&tree);
+                for claim in &manifest.jobs.claims {
+                    let Work::Merge { inputs, .. } = &claim.work else { continue };
+                    let runs = inputs.iter().filter_map(|&id| manifest.run(id));
+                    let size = runs.map(|run| run.bytes()).sum::<u64>() / Settings::tiny().runs.merge_bytes;
+                    sightings.push((claim.job, (world.now().as_secs(), size.clamp(1, 8))));
+                }
             }
         };
         tokio::join!(biased; write, slow_down);
-        let seconds = sightings.into_iter().into_group_map().into_values();
-        let longest = seconds.map(|own| own[own.len() - 1] - own[0]).max().unwrap();
-        assert!((12..30).contains(&longest), "a merge was claimed for {longest} s");
+        let jobs = sightings.into_iter().into_group_map().into_values();
+        let jobs = jobs.map(|own| (own[own.len() - 1].0 - own[0].0, own[0].1)).collect_vec();
+        assert!(jobs.iter().any(|&(seconds, _)| seconds >= 12), "no merge has stalled");
+        // A merge of several times the usual size has as many times the 14 s.
+        for (seconds, size) in jobs {
+            assert!(seconds < 14 * size + 16, "a merge of size {size} was claimed for {seconds} s");
+        }
     });
 }
