@@ -671,6 +671,7 @@ impl Node {
             }
             catalog.forget_idle();
             ingest.forget_idle();
+            self.0.queries.forget_idle();
             compactor.look_at_own_logs(&ingest.owned());
             compactor.collect_own_logs();
             compactor.report_lag();

@@ -29,9 +29,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all};
+use parking_lot::Mutex;
 pub use path::{Fold, PathReply};
 use rootline_protocol::{Code, Error, EventFilter, NodeId, Result};
 pub use select::Selector;
+use tokio::time::Instant;
 
 use self::path::forks::Forks;
 use self::path::homes;
@@ -50,6 +52,8 @@ const NARROWING: &str = "narrow it to fewer kinds, one subtree (`under`), a rang
 const OPENED_BYTES: u64 = 8 << 20;
 /// Decoded copies get one part in so many of the memory for parts.
 const FORKS_SHARE: u64 = 20;
+/// What only helps the queries that follow each other closely is dropped once none has begun for this long.
+const IDLE_AFTER: Duration = Duration::from_secs(30);
 
 type Spans = old_spans::Spans<PartKey>;
 
@@ -72,6 +76,8 @@ pub struct Queries {
     deadline: Duration,
     /// Each query holds a clone while it runs.
     running: Arc<()>,
+    /// When the last query began, unless the node has been found idle since.
+    last_began: Mutex<Option<Instant>>,
 }
 
 impl Queries {
@@ -97,11 +103,24 @@ impl Queries {
             segment_bytes: shares.queries as usize / 300,
             deadline: storage.settings.query_deadline,
             running: Arc::default(),
+            last_began: Mutex::default(),
         })
+    }
+
+    /// Frees what is decoded, and the counts of recent paths. What was read from the store or encoded stays cached.
+    pub fn forget_idle(&self) {
+        let is_idle =
+            |began: &mut Instant| began.elapsed() >= IDLE_AFTER && Arc::strong_count(&self.running) == 1;
+        if self.last_began.lock().take_if(is_idle).is_some() {
+            self.runs.forget_decoded();
+            self.forks.forget();
+            self.popularity.forget();
+        }
     }
 
     /// Every query runs through this, which refuses it if there is no room or no more time for it.
     pub async fn run<'a, T>(&self, query: impl Fn() -> BoxFuture<'a, Result<T>>) -> Result<T> {
+        *self.last_began.lock() = Some(Instant::now());
         let (answer, running) = (in_time(query), self.running.clone());
         let is_alone = || Arc::strong_count(&running) == 2;
         self.runtime.within(self.deadline, is_alone, answer).await.map_err(|overdue| match overdue {

@@ -181,6 +181,10 @@ impl<K: From<RunPart> + From<FrameName> + Hash + Eq + Clone + Send + Sync + 'sta
         Reader { cache, decoded, reading, held }
     }
 
+    pub fn forget_decoded(&self) {
+        self.decoded.forget(|_| true);
+    }
+
     /// For one query's climbs.
     pub fn hold(&self, tree: &Tree) -> Hold {
         self.held.hold(tree.id)

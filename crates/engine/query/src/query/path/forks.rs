@@ -47,6 +47,10 @@ impl Forks {
         Forks { decoded: Cache::new(bytes, runtime), largest_bytes: (bytes / LEAST_COPIES) as usize }
     }
 
+    pub fn forget(&self) {
+        self.decoded.forget(|_| true);
+    }
+
     /// Cuts a path's depths in a copy into those of its steps.
     pub fn cut(&self, question: &Question, span: &Span, mut depths: Range<u32>) -> Vec<Range<u32>> {
         let mut steps = Vec::new();

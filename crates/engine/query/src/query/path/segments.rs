@@ -11,10 +11,12 @@
 //! | one with a small compact reply | the links of its leaf's tower. Every leaf under a link has the same links above it |
 //! | one that many recent queries have shared | the high nodes that end cells, down to the last popular one |
 
+use std::hash::BuildHasher;
+
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rootline_protocol::{Format, NodeId, Result};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::Question;
 use super::part::{Encoded, PartKey};
@@ -91,11 +93,16 @@ pub fn part(question: &Question, depth: u32, last: NodeId) -> Option<Encoded> {
     (after(segment.above) == depth).then(|| Encoded { chunks: vec![segment.bytes.clone()], matches: None })
 }
 
-/// Counts how many recent paths have passed each high node below their segments.
+/// Counts how many recent paths have passed each high node below their segments, by the hash of its segment's key.
+/// A collision only makes a segment early.
 #[derive(Default)]
-pub struct Popularity(Mutex<(u32, FxHashMap<PartKey, u32>)>);
+pub struct Popularity(Mutex<(u32, FxHashMap<u64, u32>)>);
 
 impl Popularity {
+    pub fn forget(&self) {
+        *self.0.lock() = Default::default();
+    }
+
     /// Counts a path, and gives the deepest node that it makes popular. Those that follow it at once find none, and so
     /// do not repeat its copying.
     fn count(&self, question: &Question, steps: &[Step]) -> Option<Link> {
@@ -110,7 +117,7 @@ impl Popularity {
             *counts = FxHashMap::default();
         }
         let mut count = |link: &Link| {
-            let count = counts.entry(key(question, link.id)).or_default();
+            let count = counts.entry(FxBuildHasher.hash_one(key(question, link.id))).or_default();
             *count += 1;
             count.is_multiple_of(POPULAR_PATHS)
         };
