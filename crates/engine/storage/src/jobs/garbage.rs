@@ -6,8 +6,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use futures::FutureExt;
-use futures::future::{RemoteHandle, try_join_all};
+use futures::future::{RemoteHandle, try_join, try_join_all};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rootline_protocol::Result;
 use tokio::time::Instant;
@@ -22,6 +22,8 @@ use crate::format::record::Versioned;
 use crate::lsm::Storage;
 use crate::lsm::table::Files;
 use crate::store::{Fetched, WITNESSED_AFTER};
+
+const SERIES_IN_FLIGHT: usize = 8;
 
 pub struct Collector {
     storage: Arc<Storage>,
@@ -104,7 +106,7 @@ impl Collector {
 
 async fn delete<T: Root>(files: Files, version: u64, garbage: Vec<Garbage>) -> Result<()> {
     let (gate, folder) = (Gate::<T::Record>::new(files.storage.clone(), files.folder, version), files.folder);
-    let mut named = Vec::new();
+    let (mut named, mut series) = (Vec::new(), Vec::new());
     for garbage in garbage {
         match garbage {
             Garbage::Files { first, count } => {
@@ -114,15 +116,18 @@ async fn delete<T: Root>(files: Files, version: u64, garbage: Vec<Garbage>) -> R
                 named.extend((first..).take(count as usize).map(|slot| folder.slot(slot)))
             }
             Garbage::Job(job) => {
-                delete_series::<T>(&files, &gate, names::data_file(job, 0)).await?;
+                series.push(names::data_file(job, 0));
                 if matches!(folder, Folder::Runs(_)) {
-                    delete_series::<T>(&files, &gate, names::data_file(job, names::FIRST_VALUE_FILE)).await?;
+                    series.push(names::data_file(job, names::FIRST_VALUE_FILE));
                 }
             }
             Garbage::Attempt(_) => {}
         }
     }
-    gate.delete_files::<T>(named, |root, file| root.jobs().has_discarded(file)).await
+    // The named files wait for no search, since a root with too much garbage forgets the oldest, which then stays.
+    let named = gate.delete_files::<T>(named, |root, file| root.jobs().has_discarded(file));
+    let series = stream::iter(series).map(|start| delete_series::<T>(&files, &gate, start).map_ok(drop));
+    try_join(named, series.buffer_unordered(SERIES_IN_FLIGHT).try_collect::<()>()).await.map(drop)
 }
 
 /// A writer numbers its files from `start`, and has only so many in flight. So a longer gap is its end. Says whether

@@ -9,15 +9,18 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use itertools::Itertools;
 use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use rootline_protocol::{Result, Role};
 use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
 
+use super::garbage::Collector;
 use super::{Root, Worker};
 use crate::base::fault::Outcome;
 use crate::base::id::mix;
 use crate::base::wire::{Reader, Writer as _};
 use crate::base::{Settings, TableSettings, Trace, testing};
-use crate::format::jobs::{Claim, HasJobs, Jobs};
+use crate::format::jobs::{Claim, Garbage, HasJobs, Jobs};
 use crate::format::names::{FileName, Folder};
 use crate::format::record::{Record, Versioned};
 use crate::lsm::Storage;
@@ -158,7 +161,7 @@ async fn run_job(files: Files, table: Table<Number>, claim: Claim<Work>) -> Resu
         Work::Add(number) => Output::Run(writer.run(batch(*number).into_iter().map(Number).collect()).await?),
         Work::Merge(merge) => Output::Merged(table.merge(merge, &writer).await?),
     };
-    tokio::time::sleep(Duration::from_millis(claim.token % 110)).await;
+    sleep(Duration::from_millis(claim.token % 110)).await;
     Ok(output)
 }
 
@@ -201,6 +204,32 @@ async fn workers_that_revoke_each_other_keep_every_row_and_leave_no_other_file()
     assert!(ends.iter().any(|&(has_split, _)| has_split));
     assert!(ends.iter().map(|&(_, started)| started).sum::<u64>() > 2 * BATCHES);
     tokio::spawn(check(node(9))).await.unwrap();
+}
+
+/// A root forgets its oldest garbage once it has too much, so a collector that is slow deletes nothing.
+#[tokio::test(start_paused = true)]
+async fn files_go_at_once_however_many_abandoned_jobs_are_sought_beside_them() {
+    const ROUND: Duration = Duration::from_millis(50);
+    let reads_take_a_round = ThrottleConfig { wait_get_per_call: ROUND, ..ThrottleConfig::default() };
+    let bucket = Arc::new(ThrottledStore::new(InMemory::new(), reads_take_a_round));
+    let storage = Storage::new(&testing::environment(bucket, 0), Settings::tiny(), Role::Compact);
+    let abandon = |root: &mut Numbers| {
+        (1..=320).for_each(|job| root.jobs.discard(Garbage::Job(job)));
+        root.jobs.discard_files([7]);
+        Ok(())
+    };
+    storage.store.upload(&FOLDER.data(7).path(), "replaced".into()).await.unwrap();
+    let root = storage.store.swap(&FOLDER.manifest(), abandon).await.unwrap();
+    let mut collector = Collector::new(storage.clone(), FOLDER);
+    collector.collect::<Numbers>(&root);
+    sleep(storage.grace(FOLDER)).await;
+    collector.collect::<Numbers>(&root);
+
+    sleep(10 * ROUND).await;
+    assert_eq!(storage.store.list(&FOLDER.path()).await.unwrap().len(), 1, "only the manifest is left");
+    // In turn, they would take 640 rounds.
+    sleep(100 * ROUND).await;
+    assert_eq!(collector.deleted(), root.jobs.garbage_positions().end);
 }
 
 async fn check(files: Files) {
