@@ -879,3 +879,11 @@ The reader is a model that wrote none of these changes. It only read, and ran ne
 The three weaker tests have since got the edits that the reader proposed, and pass. The giant cell's story so allows 6 + 7 reads, where it allowed 10. The new orders were not run against a pruning that stores no times.
 
 `a_merge_that_fails_on_a_damaged_table_gives_way_to_its_repair` failed in its setup, with "no job fails on it". The spine's new end rows had changed its runs' sizes, so that the merge that was due left the damaged run out. It now writes on, up to five times, until a job does keep reading that file. What it demands afterwards is the same.
+
+The same reader then read the later changes, up to c46773f0:
+
+| test | verdict | why |
+|---|---|---|
+| The three restored tests | as strict, but for the giant cell's total of 13 | They have the proposed edits |
+| `a_merge_that_fails_on_a_damaged_table_…` | as strict | The old setup depended on the runs' sizes. The repair still begins only while a job keeps reading the damaged file |
+| `a_merge_that_has_stalled_is_taken_over_…` | **weaker** | Its limit of 30 s was wrong for a large merge, and is now 14 s times the merge's size, plus 16. But the story watches for only about 50 s, so a stalled merge of size 3 passes even if nobody takes it over. It also counts whole runs, where the engine counts the claim's cells. Write on until each stalled merge has lost its claim, or demand that one of size 1 has stalled |
