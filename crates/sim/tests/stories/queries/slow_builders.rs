@@ -152,7 +152,8 @@ fn a_merge_that_has_stalled_is_taken_over_by_a_builder_that_has_other_jobs() {
         tokio::join!(biased; write, slow_down);
         let jobs = sightings.into_iter().into_group_map().into_values();
         let jobs = jobs.map(|own| (own[own.len() - 1].0 - own[0].0, own[0].1)).collect_vec();
-        assert!(jobs.iter().any(|&(seconds, _)| seconds >= 12), "no merge has stalled");
+        let has_stalled = |&(seconds, size): &(u64, u64)| seconds >= 12 && size == 1;
+        assert!(jobs.iter().any(has_stalled), "no merge of the usual size has stalled: {jobs:?}");
         // A merge of several times the usual size has as many times the 14 s.
         for (seconds, size) in jobs {
             assert!(seconds < 14 * size + 16, "a merge of size {size} was claimed for {seconds} s");
