@@ -5,6 +5,8 @@ use std::time::Duration;
 pub use crate::base::limits::{HEARTBEAT, PROMPT};
 use crate::base::limits::{STORE_DEADLINE, ascending, percent};
 
+/// After this much silence a heartbeat's answer is overdue.
+pub const MISSED_AFTER: Duration = percent(LATE_AFTER, 50);
 /// After this much silence the others get ready to act.
 pub const LATE_AFTER: Duration = PROMPT;
 /// This long with no sign of life is too long for a node that has not been late for `STEADY_AFTER`. Any other

@@ -19,9 +19,9 @@ use crate::format::roster::{Member, MemberId, StoredRoster};
 
 impl Membership {
     pub(super) fn campaign(self: &Arc<Self>, state: &mut State, is_beat: bool) {
-        state.doubting = state.has_doubts().then(|| state.doubting.unwrap_or_else(Instant::now));
+        state.doubting = state.misses_coordinator().then(|| state.doubting.unwrap_or_else(Instant::now));
         let Some(began) = state.doubting else { return state.candidate = None };
-        if !std::mem::replace(&mut state.is_at_store, true) {
+        if state.has_doubts() && !std::mem::replace(&mut state.is_at_store, true) {
             self.runtime().spawn(self.clone().watch_roster());
         }
         let has_read = state.read > began && state.read.elapsed() < STALE_AFTER;

@@ -14,7 +14,7 @@ use crate::cluster::messages::{Plan, Report};
 use crate::cluster::placement::bequeath;
 use crate::cluster::pulse::Pulse;
 use crate::cluster::timing::{
-    ABANDONED_AFTER, HEARTBEAT, LATE_AFTER, SILENT_AFTER, SLOW_WINDOW, STALE_AFTER,
+    ABANDONED_AFTER, HEARTBEAT, LATE_AFTER, MISSED_AFTER, SILENT_AFTER, SLOW_WINDOW, STALE_AFTER,
 };
 use crate::format::placement::Placement;
 use crate::format::roster::{MemberId, StoredRoster};
@@ -46,7 +46,7 @@ pub struct State {
     pub probing: Probing,
     /// What the coordinator wants it to try.
     pub wanted_probe: Option<Stall>,
-    /// Since when it has doubted the coordinator, and when it last read the roster for that.
+    /// Since when it has missed or doubted the coordinator, and when it last read the roster for that.
     pub doubting: Option<Instant>,
     pub read: Instant,
     /// Present while it polls the others.
@@ -130,6 +130,11 @@ impl State {
         self.doubts_coordinator(LATE_AFTER)
     }
 
+    /// Enough to poll, so that those who have failed with it are found sooner. Not enough to vote or to stand.
+    pub fn misses_coordinator(&self) -> bool {
+        self.doubts_coordinator(MISSED_AFTER)
+    }
+
     fn doubts_coordinator(&self, patience: Duration) -> bool {
         // One that has lost the store announces its own failure, which it cannot write.
         let has_failed = self.stored.coordinator.is_some_and(|id| self.failed.contains_key(&id));
@@ -153,7 +158,7 @@ impl State {
     pub fn is_anyone_late(&self) -> bool {
         match &self.coordinator {
             Some(coordinator) => coordinator.detector.is_anyone_late(),
-            None => (LATE_AFTER / 2..ABANDONED_AFTER).contains(&self.pulse.silence()),
+            None => (MISSED_AFTER..ABANDONED_AFTER).contains(&self.pulse.silence()),
         }
     }
 
