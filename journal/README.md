@@ -155,6 +155,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A third of the machines lost](a-third-lost.md)
 - [The final design on separate machines](separate-machines.md)
 - [The figures of 0.10.0](figures-of-0.10.0.md): nine shapes, links and a rolling restart on one machine, against 0.9.0.
+- [Polls begin when a heartbeat goes unanswered](a-quicker-election.md)
 - [A slow owner loses only what it cannot carry](relief-in-proportion.md)
 - [A slow query node only does less](slow-query-nodes.md)
 - [The main job beside one slow machine](one-slow-machine.md): nine machines, the brief's tree, and what stands in the way.

@@ -1,6 +1,6 @@
-# Polls could begin when a heartbeat goes unanswered
+# Polls begin when a heartbeat goes unanswered
 
-**Not in the code.** Two patches shorten the failover, and neither has passed all stories.
+Of two ways to shorten the failover, A is in the code, and passes all stories. B gains more, and is kept as a patch.
 
 `zones::a_third_of_the_nodes_are_killed` and `…_cut_off` allow an append to wait 2 s. With 18 nodes and the coordinator among the lost, they were marginal, and then failed with up to 2.14 s ([proofs-as-of-the-call.md](proofs-as-of-the-call.md)).
 
@@ -12,7 +12,7 @@ Only the coordinator watches the members. When it dies, a candidate learns who h
 
 In both, the turns of polling begin once the coordinator has been silent for 0.25 s, so the two waits overlap.
 
-- **A**, [a-quicker-election-a.patch](a-quicker-election-a.patch): a member notices that at its next heartbeat, after 0.4 s. It gains 0.13 s, and changes nothing while heartbeats are answered.
+- **A**: a member notices that at its next heartbeat, after 0.4 s. It gains 0.13 s, and changes nothing while heartbeats are answered.
 - **B**, [a-quicker-election-b.patch](a-quicker-election-b.patch): a member also judges between two heartbeats, and notices it after 0.3 s. It gains 0.25 s. Its further wakes shift every simulation.
 
 The rules for a verdict are the same. A member votes, and reads the roster, only after 0.5 s of silence. A candidate announces or stands only after the coordinator's full patience, with a majority, and another member still has 0.5 s to answer a poll.
