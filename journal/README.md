@@ -158,6 +158,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Polls begin when a heartbeat goes unanswered](a-quicker-election.md)
 - [A slow owner loses only what it cannot carry](relief-in-proportion.md)
 - [A slow query node only does less](slow-query-nodes.md)
+- [Figures after 0.10.0](figures-after-0.10.0.md)
 - [The main job beside one slow machine](one-slow-machine.md): nine machines, the brief's tree, and what stands in the way.
 - [0.10.0 on separate machines](machines-of-0.10.0.md)
 - [Where a large tree's paths spend their reads](reads-of-a-large-tree.md): on promotions below the last trunk, and not on the number of runs.

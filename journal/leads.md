@@ -20,3 +20,9 @@ Models that tested the fixes after 0.10.0 left these. They come from reading, or
 | upgrades | Nine scripts of old marks need builds of 0.8.0 and 0.9.0, and have not run on the new signatures |
 | policies | `retention/withdrawn_policy_returns_behind_a_suspended_node` now cuts the node off later, since a withdrawal needs the roster. It is not shown to be as strict: it still passes if `time_since_any_batch` asks only serving members. The policy then stays due for 55 s, for an untraced reason. Try the same change on aa65aa52 with the old script |
 | notes | `an_idle_node_notices_that_its_last_change_of_a_tree_is_lost` is expected to fail, and no fix was tried. It was not tried on aa65aa52 |
+| merges | A resting node claims nothing ahead (`visit/claims.rs`), so a log that is 500 slots behind got one merge at a time with no compact node. A node whose uploads hang seems to get the first merge back after each lost race, since `Standing::note` misses that loss. Stores with one write a second, and a full backlog, were not tried with several merges |
+| log | The loser of a slot that was sent twice can land after its collection, and then stays while its log lives: 69 slots and 35 MB in one run |
+| levels | After [a load of 30 billion](one-slow-machine.md#the-briefs-tree), the lag rose for 130 s at rest with no window claimed. A merge took 41 s on a healthy machine. Merges of over 32 MiB have no story, and no tester has aimed at neighbouring merges |
+| stories | [Patch B of the election](a-quicker-election.md#what-fails-with-b) only adds wakes, and fails 25 stories. One of them loses an owner its partitions although all are slow alike |
+| tests | The guards that came with several merges, proofs and relief were not run through `remove_guards.py`. The stories of `slow_builders`, `segments` and `uneven_owners` were not seen to fail on f34497fd |
+| untested | No tester has tried SQL's exact comparisons, the times that a pruning stores, the clients' choice of query node, the earlier polls or the collector's change |

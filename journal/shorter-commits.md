@@ -84,3 +84,8 @@ The last row is promising. But a thread cannot lower its niceness without privil
 
 On nine machines, 4% of an owner's busy time in `search` went to `Index::around`. For each head that a query node wanted, it searched the indexes of up to hundreds of kept pieces.
 The cache of parents already has each block's piece, so the owner now searches only that one. It still searches all of them for a block that is not cached. The gain was not timed.
+
+## On other machines, and in `shuffle`
+
+Sending twice is a trade, and it is not shown to be the best overall. [On nine machines](one-slow-machine.md#what-stands-in-the-way) `relay` took 4 to 6% fewer nodes with it. [On 32 cores](figures-after-0.10.0.md) `relay`'s acknowledgements took half the time, and `shuffle`'s were slower than with 0.10.0, for an untraced reason.
+`QUICK_FIRST_COPY` set to 0 turns it off.
