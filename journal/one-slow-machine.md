@@ -50,10 +50,10 @@ I guessed that ninths are too coarse, and 18 partitions did not bear that out. A
 
 ### What stands in the way
 
-1. **The owners have no slack.** In the long run the ingest machines computed for 32% of the time, sent for 40%, and were idle for 25%. Of the sending, 11 points are the program that took the cores. So 1.5M nodes take 4.9 µs each, and the cores would allow 2.0M.
+1. **The owners have no slack.** In the long run the ingest machines computed for 32% of the time, sent for 40%, and were idle for 25%. Of the sending, 11 points are the program that took the cores. So 1.5M nodes take 4.9 µs each, and the cores would allow 2.1M.
    An append's own median was 0.54 s, and a parent in `search` is 0.64 s old. So a debt is paid off at 2 to 4% of the rate. One of 11 s arose from 240 to 300 s, and was still there at 540 s. **That is the p99.**
    `perf` on an owner is flat. Of 66% busy, 40 points were its own code, 9 its kernel and 16 the tunnel. The allocator took 7% of the busy time, and a search of the log's pieces, since mended, 4%.
-2. **Each move adds a second or two of debt, and the balancer never comes to rest.** The long run had about 17 takeovers. One healthy owner's writes took 196 ms against 122, for an untraced reason, so the slow owner ended up with the most load. The stores' disks also had 926 slow calls.
+2. **Each move adds a second or two of debt, and the balancer never comes to rest.** The long run had 18 takeovers. One healthy owner's writes took 196 ms against 122, for an untraced reason, so the slow owner ended up with the most load. The stores' disks also had 926 slow calls.
 3. **`relay` needs more cores than three owners have.** It costs 6.9 µs a node there, and they were 18% idle at 1.17M. Sending slots twice makes that worse: with it 1.08, 1.20 and 1.17M, and without it 1.13, 1.24 and 1.25M. The first two pairs ran in turn, and the builds also differ in their merges.
    The owners then sent 147 MB/s each. Their rule for room, a first copy in under 80 ms, does not notice full cores. **Try the machine's idle time in its place.**
 4. **The lag's worst is a sum.** The log's merge takes up to 11 to 15 s, a window 4 s and at worst 19, and a race begins after 7 s.
@@ -106,7 +106,7 @@ The heirs took 26 partitions over in five seconds, and read 1,700 parents a seco
 
 ### One slow store
 
-One of the 150 stores had no idle time from about the fourth minute on, each time I looked. It held the roster and two partitions' manifests, and its host took a quarter of its cores. The log's merges then lagged by 37 s in the median and 124 s at worst, and the whole load often stood still for 10 to 15 s.
+One of the 150 stores had no idle time when I looked, after six and after eleven minutes, and it was the slowest to answer later too. It held the roster and two partitions' manifests, and its host took a quarter of its cores. The log's merges then lagged by 37 s in the median and 124 s at worst, and the whole load often stood still for 10 to 15 s.
 I infer that those partitions reached their limit of unmerged bytes. Their merges were not traced. Nodes that wait for their turn now read the manifest four times a second, so **falling behind may add work at exactly that store.** 0.10.0's load had no such store, and cannot say.
 
 The same load showed that [the levels' collector deleted nothing](bugs/slow-collector-deleted-nothing.md) once it was behind. From 21 billion nodes on, a script of mine deleted the level files that the manifest neither named nor had claims for: 1.5 TB in its first three passes. Without it the stores would have filled. The fix came after these runs.

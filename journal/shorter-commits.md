@@ -87,5 +87,5 @@ The cache of parents already has each block's piece, so the owner now searches o
 
 ## On other machines, and in `shuffle`
 
-Sending twice is a trade, and it is not shown to be the best overall. [On nine machines](one-slow-machine.md#what-stands-in-the-way) `relay` took 4 to 6% fewer nodes with it. [On 32 cores](figures-after-0.10.0.md) `relay`'s acknowledgements took half the time, and `shuffle`'s were slower than with 0.10.0, for an untraced reason.
+Sending twice is a trade, and it is not shown to be the best overall. [On nine machines](one-slow-machine.md#what-stands-in-the-way) `relay` took 3 to 6% fewer nodes with it. [On 32 cores](figures-after-0.10.0.md) `relay`'s acknowledgements took half the time, and `shuffle`'s were slower than with 0.10.0, for an untraced reason.
 `QUICK_FIRST_COPY` set to 0 turns it off.
