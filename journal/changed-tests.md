@@ -876,7 +876,7 @@ The reader is a model that wrote none of these changes. It only read, and ran ne
 | The stand-in's statistics in `objects.rs` | Accepts any `slow_disk_calls` | as strict | That count is new, and depends on the machine |
 | The unit tests of the balancer and of the benchmark's report, `the_row_of_another_cell_…`, `catch_up_on_slow_links` | New signatures, fields and helpers | as strict | Their inputs and assertions stay |
 
-The three weaker tests have since got the edits that the reader proposed, and pass. The giant cell's story so allows 6 + 7 reads, where it allowed 10. The new orders were not run against a pruning that stores no times.
+The three weaker tests have since got the edits that the reader proposed, and pass. The giant cell's story has its bound of 10 reads back, beside the new one of 6 for blocks. It failed two of four values of `STORY_ROUND` on fbcf6815, so a shift can tip it. The new orders were not run against a pruning that stores no times.
 
 `a_merge_that_fails_on_a_damaged_table_gives_way_to_its_repair` failed in its setup, with "no job fails on it". The spine's new end rows had changed its runs' sizes, so that the merge that was due left the damaged run out. It now writes on, up to five times, until a job does keep reading that file. What it demands afterwards is the same.
 

@@ -217,7 +217,10 @@ fn a_giant_cell_of_long_branches_is_merged_whole_and_its_paths_stay_in_the_level
             let requests = cold_path(&tree, tip).await;
             let blocks = requests.iter().filter(|read| read.reads(Object::Data) && !is_index(read)).count();
             let indexes = requests.iter().filter(|read| read.reads(Object::Data) && is_index(read)).count();
-            assert!(blocks <= 6 && indexes <= 7, "{blocks} reads of blocks, and {indexes} of indexes");
+            assert!(
+                blocks <= 6 && blocks + indexes <= 10,
+                "{blocks} reads of blocks, and {indexes} of indexes"
+            );
         }
         assert_intact(&tree).await;
     });
