@@ -7,10 +7,12 @@ use super::judge::Judge;
 use super::model::Node;
 use super::promises::{Line, Promise};
 use crate::content::{Event, Id, UNUSED_KIND};
-use crate::history::{Filter, Format, Keys, Page, PathQuery, PathReply, Search};
+use crate::history::{Fault, Filter, Format, Keys, Micros, Page, PathQuery, PathReply, SECOND, Search};
 use crate::rows::{Row, stretches};
 
 const DEFAULT_LIMIT: usize = 100;
+/// A node that gets no answer from the store for so long may give up a read.
+const READS_FAIL_AFTER: Micros = 6 * SECOND;
 
 pub fn matches(filter: &Filter, event: &Event) -> bool {
     let holds =
@@ -53,7 +55,9 @@ impl<'a> Judge<'a> {
             deepest.min(query.to_depth.unwrap_or(u32::MAX) as usize)
         };
         // A held path may be ignored while either leaf is in doubt, or may be unreadable.
-        let is_sound = !self.faults.iter().any(|fault| corrupts(fault, line));
+        let has_waited_out =
+            |fault: &Fault| fault.start.max(line.start) + READS_FAIL_AFTER <= fault.end.min(line.end);
+        let is_sound = !self.faults.iter().any(|fault| corrupts(fault, line) || has_waited_out(fault));
         let is_known = |id| is_sound && self.must_see(line, id, line.start);
         let [first, latest] = [true, false].map(|is_sure| {
             let known = query.held.iter().filter(|&&id| !is_sure || is_known(id) && is_known(leaf));
